@@ -133,7 +133,88 @@ Only the first step held, so the five minutes were run near the ramp's plateau, 
 The one profile that we read was flat. Compression saved about 1% of the bytes in the ramp, and nothing in the fifth minute. What did improve is the median read, from 38 ms to 8, and the loss of a zone, through which the rest served nearly all that they were offered.
 More memory for results was not tried on this build, and is the first thing to try.
 
-**1,000 nodes** ran for 150 s, not the 180 planned, and [docs/scale.md](../docs/scale.md#1000-nodes) has each step. The third 30 s had 22,018 writes a second from 39 generators, against 18,754 from 40.
+**1,000 nodes** ran for 150 s, not the 180 planned, and [the table below](#1000-nodes) has each step. The third 30 s had 22,018 writes a second from 39 generators, against 18,754 from 40.
 The sequencer went from term 4 to 21 in the first minute, nodes on working machines were declared down throughout, and 123 were called slow.
 A machine vanished after about 100 s, with its generator's record. It may have been taken away or run out of memory, though the others used at most 13 GB of 32. The other generators' 517,028 rows were all right afterwards.
 Reading the nodes' metrics timed out just then, so **we do not know what the longer leases did**, or whether laggards swamp the root.
+
+## The figures that were published from these runs
+
+| what | aim | measured | |
+| --- | --- | --- | --- |
+| 40 servers for five minutes: reads and writes a second | 4M and 60,000 | 1.67M and 25,400, which overloaded them | **missed** |
+| until a write is visible, at p99 | 100 ms | 451 ms | **missed** |
+| read p99, against a bare server's 0.5 to 5.4 ms | 3 times | at best 0.2 s on the median server, and seconds on the slowest | **missed** |
+| losing a server, the sequencer's leader and a zone, under load | every promise kept | kept | met |
+| 1,000 nodes from cold: writes and reads a second, visible in 1 s | 60,000 and 200,000 | 14,800 and 194,000, visible in 17 s | **missed** |
+| about 200 nodes, 40 of them stores: writes a second | 40,000 | 17,000, on six machines and an earlier build | **missed** |
+
+### The machines
+
+Forty virtual machines of 8 cores, in three zones. Each ran a server on four cores, and on three others a generator that sent only to that server.
+**So clients' traffic did not cross the network.** That is a tunnel, which uses the machines' cores.
+Their processors can differ twofold. Four to six at a time lost a tenth or more of their time to neighbours, and at worst two thirds. Those set the percentiles over all requests.
+
+**Every figure is from one run**, of a build without link-time optimization or [a profile](guided-builds.md). Read percentiles are those of the slowest query, and
+each generator checks only [what it can know](../crates/bench/README.md#checking). On another forty such machines a *bare server*, which only sends replies of the right sizes, gave 4.9M a second at a p99 of 0.5 ms, and 8.5M at 5.4 ms.
+
+### Quillhouse on 40 servers
+
+Scale 0.1 loaded in about two minutes. Each server had 29 MiB for results, which makes a tenth of them in all, and came to hold 1.5 GB of mirrors and excerpts.
+
+| offered | seconds | reads/s | writes/s | read p50 | read p99: median server, all | write p50 | visible p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1.2M, with mirrors still filling | 30 | 495,464 | 7,605 | 152 ms | 16 s, 16 s | 401 ms | 1.1 s |
+| 1.8M | 300 | 1,666,992 | 25,384 | 8 ms | 12 s, 21 s | 197 ms | 451 ms |
+| | its first 60 | 1,735,676 | 26,356 | 1.5 ms | 270 ms, 13 s | 193 ms | 360 ms |
+| 4.06M | 10 | **1,940,518** | 28,603 | 10 s | 14 s, 22 s | 10 s | 590 ms |
+
+**The servers' cores fill first.** In the fifth minute the median server used 3.7 of its four. Only 41% of reads were hits, and the rest were computed afresh, with 26M lookups a second in all.
+The network is not the limit: there were four calls to another node for every hundred reads, and each server sent 6 MB a second.
+The median server kept up for three minutes and then fell behind. We do not know why.
+
+### Faults
+
+With 1.26M requests a second offered, a server was killed, then the sequencer's leader, and then a zone of 13 servers was cut off for 12 s.
+[The history check](../crates/check/README.md) found every promise that it can judge from outside kept, over 61,645 acknowledged writes, and Quillhouse nothing wrong in 130M reads.
+The check saw writes within 35 ms at p99, but Quillhouse's own figure was 1.1 s even before the faults, and 1.9 s around the cut.
+
+Neither death took the cluster below 1.15M reads a second. The cut took it to 790,000 at worst, where the other 27 servers were offered 840,000. The zone's own clients stayed with it, and were refused.
+
+These two are from an earlier build.
+
+| [scenario](../crates/bench/SCENARIOS.md) | bars met | missed |
+| --- | --- | --- |
+| `herd`, at 10,000 reads a second | 5 of 7 | An eviction usually cost 43 fills and at worst 80, against 40. Upqueries were over too. |
+| `crash`, beside 930,000 reads a second | 5 of 8 | The watched keys' hit rate fell 6.4 points after the restart, against 1. The p99 of all reads was not within 200 ms, before the crash or after. |
+
+### 1,000 nodes
+
+Each machine ran 3 stores and 22 [cache nodes](../docs/operations.md#cache-nodes) on seven cores, with one thread and 4 MiB for results each, at scale 0.002. They were all serving in 9 s.
+**One machine was lost after about 100 s**, for a reason that we do not know. The figures are from the other 39 generators, which offered 195,000 reads and 58,500 writes a second.
+Visibility is timed between two nodes of one machine, while a write's reply waits for all.
+
+| seconds from cold | reads/s | writes/s | read p50 | write p99 | visible p99 |
+| --- | --- | --- | --- | --- | --- |
+| 0 to 30 | 191,934 | 3,243 | 2.2 s | 29 s | 20 s |
+| to 60 | 193,921 | **24,780** | 21 ms | 45 s | 5.0 s |
+| to 90 | 196,592 | 22,018 | 34 ms | 64 s | 4.1 s |
+| to 120 | 195,987 | 8,903 | 49 ms | 92 s | 12 s |
+| to 150 | 190,307 | 14,890 | 82 ms | 113 s | 18 s |
+
+**The sequencer seems to give out first.** It elected a leader 15 times in the first minute. Its five voters shared three machines, whose tunnels took 72 to 85% of a core, against 55% on the median machine.
+That machine was 29% idle.
+
+### The full target: this is a projection
+
+It stretches the 40 servers over twenty times in load. A read cost them 78 µs in all when 55% were hits, and 94 µs when 41% were. The costs of hearing writes are from an earlier build.
+
+| each server | 400 servers | 100 servers |
+| --- | --- | --- |
+| cores for its requests | 7.8 to 9.4 | 31 to 38 |
+| cores for hearing 600,000 writes | at most 1.3 | at most 1.3 |
+| replies to other nodes, each way | 9 to 18 MB/s | 38 to 74 MB/s |
+| news of writes, at 38 bytes each | 23 MB/s, and 20 times that out of a relay | 23 MB/s, and 10 times |
+| mirrors and excerpts | 15 GB | 15 GB |
+
+So 400 servers would need about 12 cores each, and 100 of 16 would not do. It assumes that writes keep up on hundreds of nodes, which they have not yet.
