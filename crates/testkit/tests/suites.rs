@@ -27,7 +27,7 @@ macro_rules! suites {
 suites! {
     browser: "tests/browser/run",
     clients: "tests/clients/run",
-    doctests: "cargo test --workspace --locked --doc",
+    doctests: "cargo test --workspace --locked --features tributary-testkit/suites --doc",
     following: "tests/following/run",
     hosts: "tests/hosts/run",
     known: "tests/known/run",
