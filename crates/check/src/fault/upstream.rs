@@ -1,5 +1,6 @@
 //! What is done to the PostgreSQL that a cluster follows, always behind the cluster's back.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -12,6 +13,8 @@ use crate::history::Effect;
 use crate::load::Connection;
 
 const ATTEMPTS: usize = 200;
+/// Some clients keep their tables for a second on a busy machine, so each attempt waits a little longer for its lock.
+const LOCK_MILLIS: RangeInclusive<usize> = 200..=2000;
 /// Each takes a lock that all clients queue behind, so it gives up soon, and is tried again.
 const MIGRATIONS: [&str; 6] = [
     "ADD COLUMN IF NOT EXISTS extra int DEFAULT 5",
@@ -63,9 +66,12 @@ impl Saboteur<'_> {
             "accounts",
         ]);
         for migration in MIGRATIONS {
-            let sql = format!("SET lock_timeout = 200; ALTER TABLE {table} {migration}");
+            let sql = |attempts: usize| {
+                let millis = (LOCK_MILLIS.start() + 100 * attempts).min(*LOCK_MILLIS.end());
+                format!("SET lock_timeout = {millis}; ALTER TABLE {table} {migration}")
+            };
             let mut attempts = 0;
-            while !self.load.operate_upstream(&sql).await? {
+            while !self.load.operate_upstream(&sql(attempts)).await? {
                 attempts += 1;
                 if attempts == ATTEMPTS {
                     return Ok(false);
