@@ -35,3 +35,58 @@ So the losses were fitted to the writes' latency and the count's p50, and are no
   The likely cause is that a node without mirrors is late with its views, and idle neighbours set a strict standard. The others' writes now begin only once it has had time to seed, and the run waits for its lease.
 - **Three shards cost the stores 1.14 cores, and one shard 0.9.** On two cores, beside half a core of neighbours, that is the difference between a queue and none. So the default is one.
 - **The first runs had a p50 of a second.** Compilers at idle priority took half of each core, because the kernel groups processes by session, and priority counts only within a group.
+- **The rig's own test failed 9 times in 20 under load.** A killed store still held its port when the command had ended. The rig now waits for its nodes to die, and the test passed 20 times in 20.
+- **Five times the data changed little.** With two threads a read at saturation cost 54 µs at scale 0.01, and 65 at 0.002, in single runs on a busy machine. So the default is the scale that loads in 25 s.
+
+## At full size, before and after the first fixes
+
+`tributary bench forty --scale 0.01 --steps quiet,stalled,stalled,saturated --duration 25` on twelve cores of an AMD EPYC: four threads, 2,048 connections, 20,000 requests and 12,000 writes a second.
+Both builds are without a profile, and ran in turn, with other benchmarks on the machine's other cores. `98d535a8` has no guests, a held read that waits a round trip, a change log indexed by key, and one budget for background work. It has no compiled plans.
+
+Each cell has two runs. There was a third of each, during which the host withheld 3.7 of the 32 cores on average. In it the stores fell behind in both builds: a stalled count took 19 to 750 ms at `8c35c5ac`, and 1.8 to 2.5 s at `98d535a8`,
+with a round trip's p99 of 10 to 24 ms. No answer was wrong or stale in any of the six.
+
+| | forty machines, `8c35c5ac` | the rig, `8c35c5ac` | the rig, `98d535a8` |
+| --- | --- | --- | --- |
+| quiet: a count's p50, and the slowest p99, ms | | 3.7, 18; 5.2, 25 | 4.0, 18; 4.0, 20 |
+| stalled, the second step: a count's p50 | 10 | **10.6; 10.0** | 6.1; 5.6 |
+| the slowest query's p99 | 39 | 47; 47 | 18; 17 |
+| a write's p50 and p99 | 92, 202 | 97, 175; 98, 170 | 110, 314; 103, 562 |
+| hits, quiet and then stalled, % | 67, 38 | **65, 42; 65, 41** | 65, 64; 65, 64 |
+| those of comment pages | 64, 4 | 56, 33; 56, 33 | 56, 54; 56, 54 |
+| reads filled here, and that called a peer, % | | | 32, 4.0; 32, 4.0 |
+| reads held, %, and for how many ms | | | 73, 5.7; 70, 5.6 |
+| fills for 100 reads, quiet and then stalled | | 38, 82; 38, 86 | 42, 86; 42, 86 |
+| CPU for a read, quiet and then stalled, µs | | 74, 106; 78, 97 | 77, 110; 85, 110 |
+| saturated: reads a second | 35,500 | 43,000; 38,800 | 41,300; 51,200 |
+| CPU for a read, µs | 108 | **77; 81** | 86; 70 |
+| the same on three one-core nodes, at scale 0.002 | 42 | 29; 36 | 29; 28 |
+
+- **The rig shows the three troubles:** a count takes 10 ms, hits fall, and a read costs 2.3 to 2.7 times what it does on three nodes, where the machines had 2.6. On four cores that ratio is only about 2.
+- **It understates the drain.** Comment pages fell to 33% and not to 4%, after a minute of stalls. Those builds count a hit for a read that is repeated, and the rig repeats many.
+- **It understates calls to peers:** 3 to 5% of reads, where 12% took the slow way on the machines. A tenth of the data has fewer cold keys.
+- **Stalls double the fills, even though hits no longer fall.** A held read that goes back to an earlier epoch is filled again. That is most likely why a stalled read costs 30 µs more than a quiet one, and it is the largest cause that is left.
+- **Even with no stall, almost half of the reads are held,** for 5.7 ms. So no rate meets the limit of 5 ms until epochs are released on a schedule.
+- At saturation the node still polls for a tenth to a fifth of its time, and the others' writes queue. Held reads fill its connections, and six cores are barely enough for the stores. So compare CPU for a read, and not reads a second.
+
+## The cliffs, in the same runs
+
+Nodes have one core each. These are of a separate generator that checks no answers, once for each build. [The scenarios](../crates/bench/SCENARIOS.md) now cover the same kinds, and do check.
+
+| | limit | `8c35c5ac` | `98d535a8` |
+| --- | --- | --- | --- |
+| bad seconds around an `UPDATE` of 50,000 rows: five nodes, three | 1 | 11, 17 | **2**, 0 |
+| the same of 250,000 rows | it succeeds | it failed | **it failed** |
+| reads within 100 ms beside a `COPY` | 99% | 3% | 100% |
+| the others' fills beside a slow node, times the usual | 1.25 | 2.14 | 1.06 |
+| beside a noisy neighbour: read p99 and write p50, times the usual | 3 | 15.8, 8.7 | 1.7, **7.3** |
+| beside a cache node that stalls, p99 of a hot read and of a write, ms (in the disturbed round) | 5, 25 | 46, 145 | **6.7, 89** |
+| the main number, with runs of 10 s; the last is of the disturbed round | | 22,105; 19,688; 0 | 22,454; 24,193; 14,339 |
+| its writes' p99, ms; its peak memory, MiB | | 25, 27, 127; 1,786 to 1,904 | 25, 21, 28; 1,546 to 1,611 |
+| a lone write, ms | | 2.1, 2.0, 2.3 | 2.0, 2.0, 2.8 |
+
+## Next
+
+- Have the stores' clients read too, so that the node answers calls as well as makes them. That needs it to hold a replica.
+- Make the others' writes cheaper than real ones, by replaying frames. The stores take three cores for 12,000 a second, and the target's 60,000 do not fit beside the node.
+- Let a node that stalls hold replicas, once reads are hedged.
