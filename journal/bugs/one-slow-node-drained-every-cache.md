@@ -16,3 +16,7 @@ Without it a full node evicted nothing, and a scan of cold keys made resident re
 
 **Tests.** `crates/sim/tests/sim/absences.rs`, first of all `keys_that_become_hot_while_a_node_is_away_are_kept_wherever_they_are_read`.
 The old story required that the survivors lose no key at all, however cold, which is the rule itself. Its successor requires that they lose none that they are reading.
+The new story reads a counter that came with the fix, so it was not run on the old code.
+
+`bench crash` on three busy cores, once each, met seven of its eight bars before and after. Before, resident keys' hits fell by 3.6 points, against a bar of 1. After, and with [programs](../programs.md), they fell by 0.2,
+but their p99 was 3.1 times the usual in one second of 70, against a bar of 2. It was not run on five nodes.

@@ -1,5 +1,7 @@
 # A crashed node's keys pushed out the survivors' own
 
+The rule for guests that is described here [was later deleted](one-slow-node-drained-every-cache.md).
+
 **How it showed.** `bench crash --nodes 5` at 93% full once lost 9.9 points of the survivors' hits, against a bar of 1. In the simulator,
 two full survivors lost 408 of their 1,328 keys as soon as the dead node's hotter keys were read.
 
