@@ -42,7 +42,7 @@ So the limit that matters is the booked time, 12 minutes, and the build's CPU, a
 
 | commit | machine | built after | ended after | failures |
 | --- | --- | --- | --- | --- |
-| `9c1a002f` | a fresh clone, beside compilers at a load of 100 to 160 | 8:03 | about 24:00 | 3 of 2,479: two real faults of new code, and the lock above |
+| `9c1a002f` | a fresh clone, beside compilers at a load of 100 to 160 | 8:03 | 23:28 | 3 of 2,479: two real faults of new code, and the lock above |
 
 ## Wrong guesses
 
