@@ -15,6 +15,7 @@ use tributary_value::SqlResult;
 use crate::catalog::{is_asked_for, wanted_tables};
 use crate::messages::Choices;
 use crate::survey::Survey;
+use crate::watchlist::KEYED;
 
 /// Why no query is even studied.
 pub const NOTHING_INCLUDED: &str = "no table is included; run tributary follow with --include";
@@ -153,8 +154,36 @@ pub async fn notes(upstream: &Upstream, choices: &Choices) -> SqlResult<Vec<Stri
         ));
     } else if *is_on {
         notes.push(format!("Included: {}.", Vec::from_iter(included.iter().cloned()).join(", ")));
+        notes.extend(note_on_keys(upstream, &mut connection).await?);
     }
     Ok(notes)
+}
+
+/// One join table without a key can keep most of an app's queries from being cached.
+async fn note_on_keys(
+    upstream: &Upstream,
+    connection: &mut Connection,
+) -> SqlResult<Option<String>> {
+    let question = format!(
+        "SELECT nspname, relname, c.oid::regclass FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+         WHERE c.oid >= 16384 AND relkind = 'r' AND relpersistence = 'p' AND NOT relispartition AND relreplident = 'd'
+            AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> '') AND NOT {KEYED}
+         ORDER BY 1, 2"
+    );
+    let remedy = |row: Vec<Option<String>>| match &row[..] {
+        [Some(schema), Some(name), Some(table)] if bar(upstream, schema, name, &[]).is_none() => {
+            Some(format!("\n    ALTER TABLE {table} REPLICA IDENTITY FULL;"))
+        }
+        _ => None,
+    };
+    let remedies =
+        String::from_iter(connection.query(&question).await?.into_iter().filter_map(remedy));
+    Ok((!remedies.is_empty()).then(|| {
+        format!(
+            "No query of a table without a key is cached. Give each of these a primary key, or else have \
+             PostgreSQL log the whole of each row that it updates or deletes:{remedies}"
+        )
+    }))
 }
 
 #[cfg(test)]
