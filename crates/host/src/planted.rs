@@ -135,7 +135,9 @@ pub enum Bug {
     SnapshotIgnored,
     /// A kept result is served before the node has heard of all that the session has seen.
     KeptFloorIgnored,
-    /// Cached reads do not wait for commits, though relayed results have stopped waiting for the caches.
+    /// Cached reads and relayed results take turns to wait, whatever the traffic. That must break no promise.
+    ScalesSway,
+    /// The same, but the cached reads skip their turn.
     NobodyWaits,
     /// A sequencer that has restarted goes on without the nodes that may know more than its disks.
     WitnessesNotAwaited,
@@ -149,7 +151,7 @@ pub enum Bug {
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 67] = [
+    pub const ALL: [Bug; 68] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -212,6 +214,7 @@ impl Bug {
         Bug::PendingTablesUntold,
         Bug::SnapshotIgnored,
         Bug::KeptFloorIgnored,
+        Bug::ScalesSway,
         Bug::NobodyWaits,
         Bug::WitnessesNotAwaited,
         Bug::HistoriesMerge,
@@ -284,6 +287,7 @@ impl fmt::Display for Bug {
             Bug::HolderIgnoresLease => "holder-ignores-lease",
             Bug::PendingTablesUntold => "pending-tables-untold",
             Bug::SnapshotIgnored => "snapshot-ignored",
+            Bug::ScalesSway => "scales-sway",
             Bug::NobodyWaits => "nobody-waits",
             Bug::KeptFloorIgnored => "kept-floor-ignored",
             Bug::WitnessesNotAwaited => "witnesses-not-awaited",

@@ -108,8 +108,14 @@ impl Freshness {
             gauge.set(cluster.catalog().do_hits_wait().into());
             let (then, before) = std::mem::replace(&mut last, read());
             let rate = |at: usize| (last.1[at] - before[at]) as f64 / (last.0 - then).as_secs_f64();
+            let sways = host.has_bug(Bug::ScalesSway) || host.has_bug(Bug::NobodyWaits);
+            let (results, hits) = match cluster.catalog().do_hits_wait() {
+                _ if !sways => (rate(0), rate(1)),
+                true => (0.0, CHANGE / ODDS / 2.0),
+                false => (CHANGE, 0.0),
+            };
             if self.has_caches() {
-                let traffic = Traffic { node: cluster.node_id(), results: rate(0), hits: rate(1) };
+                let traffic = Traffic { node: cluster.node_id(), results, hits };
                 self.ask_follower(traffic, RENEWAL).await;
             }
         }
