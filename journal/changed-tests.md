@@ -136,3 +136,16 @@ Someone who wrote none of these changes read each change to an existing test, an
 | `clock.rs`, `leases.rs`, `watches.rs` | They have more cases. | Stricter. |
 | `pools.rs`, `ties.rs`, `upgrades.rs`, `doubts.rs`, and the catalog's conversion | Tests moved, or follow a new field. | As strict. |
 | the scripts for ad23, fk1 and pr2 | They were deleted with their fixes. | Each story has a test that must pass. |
+
+## For cheaper holds, in front of a PostgreSQL
+
+These are listed by the author of the changes, and nobody else has checked them yet. All are under `crates/tributary/tests/process/follow/`.
+
+| test | change | why |
+| --- | --- | --- |
+| four in `hearsay.rs` that need a held result | Their fixture commits a write after it has stopped the follower. | Nothing is held while nothing has been committed. They assert the same. |
+| `only_a_large_transaction_…_costs_a_copy` | One row beside a load costs no copy, where it cost one. It has three more cases, and a new name. | The old one demanded gr1. |
+| two cancellations in `tampered.rs` | They know the node's question by `array_nulls` alone. One sets something first. | The question's text changed, and a new session may now borrow a vetting. |
+| five that revoke `pg_read_all_settings`, and two that write without a majority | Their nodes have `--allow`. | That is no longer the default. They assert the same. |
+| `tests/following`, `tests/clients` and `tests/known` | The follower's role has `pg_read_all_settings`. | As the guide says. |
+| the scripts for ad29, cl5, fo22, rd2 and rd4 | They were deleted with their fixes. | Each story has a test that must pass. That for cl5 waits until the node has heard of the hang-up. The script did not, and still showed the defect in one run of three. |

@@ -24,8 +24,11 @@ The state comes with the question that every login is asked anyway. What had to 
 
 ## Reads that cost less than their locks
 
-A node times the locks of each shape. After 32, it relays the shape in transactions if its least time in PostgreSQL is under twice the least of those, and its mean under eight times.
+A node times the locks of each shape. After 256, it relays the shape in transactions if its least time in PostgreSQL is under twice the least of those, and its mean under eight times.
 The least, because an overloaded PostgreSQL makes every lock slow, just when costly reads must not be sent to it. Comparing only the query's mean with that failed on a busy machine, where a read by key never counted as cheap. That is decided before the session is asked anything, and relayed reads then [tip the scales](holds.md), so they are not held either.
+
+The time of each such question is also charged to the next hit, up to four times the query's own, beyond which it was a wait. `saved_ms` is net of that, and so is what a cache earns for its tables.
+Holds and the following itself are not charged to any shape yet.
 
 ## Two habits of apps
 

@@ -25,8 +25,8 @@ const MAX_SHAPE_BYTES: usize = 16 << 10;
 const MOST_SAMPLED: usize = 512;
 /// More than share an application's queries.
 const MOST_SENDERS: usize = 32;
-/// The least of so many times is what a shape's locks take when they wait for nobody.
-const TIMED_LOCKS: u32 = 32;
+/// A shape is judged once it has had so many locks, which take PostgreSQL under a tenth of a second in all.
+const TIMED_LOCKS: u32 = 256;
 /// A node that takes longer is left out.
 const PEER_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -69,6 +69,8 @@ pub struct Usage {
     /// Calls that a kept result answered, and why none is kept.
     pub kept: u64,
     pub unkept: Option<String>,
+    /// How long PostgreSQL took over what it was asked so that those could be answered.
+    pub overhead: Duration,
     /// Whether any one node has seen different arguments.
     pub is_varied: bool,
     /// In front of a PostgreSQL, the first logins to have sent it, each with what last hindered it.
@@ -97,6 +99,7 @@ impl Usage {
         self.uncached.add(other.uncached);
         self.hindered.add(other.hindered);
         (self.cached, self.kept) = (self.cached + other.cached, self.kept + other.kept);
+        self.overhead += other.overhead;
         self.cache = self.cache.max(other.cache);
         self.unkept = other.unkept.or(self.unkept.take());
         self.delay = other.delay.or(self.delay.take());
@@ -126,6 +129,11 @@ impl Usage {
     pub fn mean_time(&self) -> Option<Duration> {
         let calls = self.calls() - self.hits();
         (calls > 0).then(|| self.spent().div_f64(calls as f64))
+    }
+
+    /// What so many `hits` have spared PostgreSQL, if each would have taken it this `time`.
+    pub fn saving(&self, hits: u64, time: Duration) -> Duration {
+        time.mul_f64(hits as f64).saturating_sub(self.overhead)
     }
 
     /// What it would have cost with no kept results, which is what a cache is judged by.
@@ -171,8 +179,8 @@ pub struct Account {
 #[derive(Default)]
 struct Notes {
     usage: Usage,
-    /// The figures of that when news was last asked for: its costs, and its hits.
-    told: ([Cost; 2], [u64; 2]),
+    /// The figures of that when news was last asked for: its costs, its hits, and their overhead.
+    told: ([Cost; 2], [u64; 2], Duration),
     /// The hashes of the arguments seen that start with `thinning` zeros: one in two to that power.
     sample: BTreeSet<u64>,
     thinning: u32,
@@ -260,6 +268,12 @@ impl Account {
         self.notes.lock().usage.mean_time()
     }
 
+    /// For a hit. What is far beyond the query's own time was a wait, as for a lock, which the query would have had too.
+    pub fn note_overhead(&self, time: Duration) {
+        let usage = &mut self.notes.lock().usage;
+        usage.overhead += usage.mean_time().map_or(Duration::ZERO, |usual| time.min(4 * usual));
+    }
+
     pub fn note_lock(&self, time: Duration) {
         let (count, least) = &mut self.notes.lock().locks;
         (*count, *least) =
@@ -278,9 +292,11 @@ impl Account {
     fn usage(&self, ask: AskUsage) -> Option<Usage> {
         let Notes { usage, told, .. } = &mut *self.notes.lock();
         let hits = [&self.cached, &self.kept].map(|it| LazyLock::get(it).map_or(0, Counter::get));
-        let ([uncached, hindered], [cached, kept]) = match ask {
+        let ([uncached, hindered], [cached, kept], overhead) = match ask {
             AskUsage::All => Default::default(),
-            AskUsage::News => std::mem::replace(told, ([usage.uncached, usage.hindered], hits)),
+            AskUsage::News => {
+                std::mem::replace(told, ([usage.uncached, usage.hindered], hits, usage.overhead))
+            }
         };
         let (uncached, hindered) = (usage.uncached.since(uncached), usage.hindered.since(hindered));
         let (cached, kept) = (hits[0] - cached, hits[1] - kept);
@@ -292,6 +308,7 @@ impl Account {
             cached,
             kept,
             cache,
+            overhead: usage.overhead - overhead,
             ..usage.clone()
         })
     }
@@ -355,4 +372,27 @@ pub async fn gather(Shared { host, cluster, ledger, .. }: &Shared, ask: AskUsage
         merge_usages(&mut all, theirs, 2 * MAX_SHAPES);
     }
     all
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hits_save_only_what_is_left_after_their_questions() {
+        let (account, millis) = (Account::default(), Duration::from_millis);
+        account.note_uncached(0, millis(2), 0);
+        let saving = |overheads: &[u64], ask| {
+            for overhead in overheads {
+                account.note_cached_hit("app", CacheId(1));
+                account.note_overhead(millis(*overhead));
+            }
+            let usage = account.usage(ask).unwrap();
+            usage.saving(usage.hits(), millis(2))
+        };
+        assert_eq!(saving(&[1, 0, 0], AskUsage::News), millis(5));
+        assert_eq!(saving(&[3, 3], AskUsage::News), millis(0));
+        // A wait for a lock counts as four queries.
+        assert_eq!(saving(&[0, 0, 0, 5000], AskUsage::All), millis(18 - 7 - 8));
+    }
 }

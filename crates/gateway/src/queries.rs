@@ -122,7 +122,7 @@ fn describe(
         calls: usage.calls(),
         hits: usage.hits(),
         spent: usage.spent().as_secs_f64(),
-        saved: mean_time.as_secs_f64() * usage.hits() as f64,
+        saved: usage.saving(usage.hits(), mean_time).as_secs_f64(),
         reason: (!reasons.is_empty()).then(|| reasons.join("; ")),
         suggestion: proposal.map(|it| it.statement(&query)),
         query,

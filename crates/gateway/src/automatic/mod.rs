@@ -174,7 +174,7 @@ impl Steward {
                 && let Some(Wanted { motive: Some(motive), .. }) = upstream.caches.get(&cache.name)
                 && news.cached > 0
             {
-                self.market.note_saving(&cache.name, motive.mean_time.mul_f64(news.cached as f64));
+                self.market.note_saving(&cache.name, news.saving(news.cached, motive.mean_time));
             }
             if news.uncached.calls + news.kept > 0 && !self.disgraced.contains_key(&shape) {
                 let prospect = self.prospects.entry(shape).or_insert_with(Prospect::new);

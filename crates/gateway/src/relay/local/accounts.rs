@@ -11,6 +11,7 @@ use tokio::time::Instant;
 use tributary_follow::sender_of;
 use tributary_upstream::INCARNATION;
 
+use crate::Account;
 use crate::codec::{Body, messages};
 use crate::relay::conversation::{Finished, Timed, put_own_statement};
 use crate::relay::login::parameters;
@@ -114,6 +115,15 @@ impl<C: Client> RelayedSession<'_, C> {
                 _ => None,
             }
         })
+    }
+
+    /// The account of a hit, which pays for what PostgreSQL was asked on the way to it.
+    pub(super) fn charge<'r>(&mut self, route: &'r Route) -> &'r Account {
+        let account = route.account(self.shared());
+        if !self.reader.overhead.is_zero() {
+            account.note_overhead(std::mem::take(&mut self.reader.overhead));
+        }
+        account
     }
 
     /// For the body of a `RowDescription` of PostgreSQL's.

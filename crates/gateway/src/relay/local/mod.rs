@@ -76,6 +76,8 @@ pub struct Reader {
     pub may_have_loaded: bool,
     /// How long PostgreSQL has taken over an unbroken run of reads that have caches.
     detour: Duration,
+    /// How long it has taken over our questions since the last hit.
+    pub overhead: Duration,
     /// Whether this batch runs nothing but the read at hand.
     is_lone_read: bool,
     portal: Option<Portal>,

@@ -1,7 +1,7 @@
 //! What is served although an app's habits are in the way, and what is not since it would not pay.
 
 use super::kept::{unnative, with_blog};
-use super::operations::{READ, TABLE};
+use super::operations::{READ, TABLE, tool};
 use super::{Pair, answer, run, until};
 
 #[tokio::test]
@@ -42,12 +42,14 @@ async fn only_a_read_that_costs_more_than_its_lock_is_served_in_transactions() {
     let many =
         "CREATE TABLE many (n int PRIMARY KEY); INSERT INTO many SELECT generate_series(1, 50000)";
     run(&client, &format!("{TABLE}; {many}; CREATE CACHE total AS {costly}")).await;
-    let is_hit = async |sql| {
+    let hits = async |sql, count| {
         let before = pair.cached_reads(0);
-        for statement in ["BEGIN", sql, "COMMIT"] {
-            run(&client, statement).await;
+        for _ in 0..count {
+            for statement in ["BEGIN", sql, "COMMIT"] {
+                run(&client, statement).await;
+            }
         }
-        pair.cached_reads(0) > before
+        pair.cached_reads(0) - before
     };
     // PostgreSQL is timed on reads that no cache may answer.
     let time = async |sql: &str, count| {
@@ -58,14 +60,34 @@ async fn only_a_read_that_costs_more_than_its_lock_is_served_in_transactions() {
         run(&client, "COMMIT").await;
     };
     time(costly, 1).await;
-    for _ in 0..40 {
-        until("a hit", async || is_hit(costly).await).await;
-    }
+    let mut served = 0;
+    until("more hits than it takes to judge a shape", async || {
+        served += hits(costly, 20).await;
+        served > 300
+    })
+    .await;
     until("the cheap read to be left to PostgreSQL", async || {
         time(READ, 20).await;
-        !is_hit(READ).await
+        hits(READ, 20).await == 0
             && answer(&client, "SELECT reason FROM tributary.queries").await.contains("its locks")
     })
     .await;
     pair.expect_cached(&client, READ, "0").await;
+}
+
+#[tokio::test]
+async fn follow_prints_the_remedy_for_each_included_table_without_a_key() {
+    let pair = Pair::prepare(1, "").await;
+    let tables = r#"CREATE TABLE keyed (id int PRIMARY KEY); CREATE TABLE "Links" (a int, b int);
+        CREATE TABLE log (n int); CREATE TABLE whole (n int); ALTER TABLE whole REPLICA IDENTITY FULL"#;
+    run(&pair.direct("app").await, tables).await;
+    pair.cluster.up();
+    let url = pair.upstream_url("follower");
+    let mut follow = tool(
+        &pair.cluster,
+        &format!("follow {url} --auto-cache=on --include=public.* --exclude=log"),
+    );
+    let notes = String::from_utf8(follow.output().unwrap().stderr).unwrap();
+    let remedies = Vec::from_iter(notes.lines().filter(|it| it.contains("ALTER TABLE")));
+    assert_eq!(remedies, [r#"    ALTER TABLE public."Links" REPLICA IDENTITY FULL;"#], "{notes}");
 }

@@ -157,7 +157,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             Ok(kept) if self.is_timely(&kept, draft).await? => {
                 self.keeper().note_hit(shape, &kept);
                 if question.binding.is_some() {
-                    question.route.account(self.shared()).note_kept_hit(&self.user);
+                    self.charge(&question.route).note_kept_hit(&self.user);
                     draft.reads += 1;
                 }
                 return Ok(kept);
