@@ -521,6 +521,7 @@ impl Node {
             let fresh = core.relay.hear(&down, now);
             self.receive(core, down.frames, fresh, now);
             if let Some(epoch) = down.motion.filter(|it| *it > core.relay.pulse().settled)
+                && down.pulse.term == core.relay.pulse().term
                 && motion::second(self, from, epoch)
             {
                 core.relay.second(epoch, now);

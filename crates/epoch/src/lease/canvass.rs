@@ -131,9 +131,11 @@ impl Canvasser {
 
     async fn ask_voters(&mut self, voters: &[Address]) -> Option<Epoch> {
         let mut answers = Vec::new();
-        let (least, most) = self.tell(voters, self.node.settled.get(), &mut answers).await?;
+        // It tells them only what one of them has said. This node may be of an abandoned history, and not know yet.
+        let (least, most) = self.tell(voters, Epoch(0), &mut answers).await?;
+        let is_known = most <= least.max(self.node.settled.get());
         // The root may have got no further than one voter, whom the next read does not ask.
-        if least < most && !self.node.host.has_bug(Bug::GroundNotWrittenBack) {
+        if !is_known && !self.node.host.has_bug(Bug::GroundNotWrittenBack) {
             answers.retain(|(_, it)| it.settled >= most);
             self.tell(voters, most, &mut answers).await?;
         }
