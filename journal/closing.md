@@ -32,3 +32,25 @@ The learnt closing stays, as the deadline for a word that does not come, and und
 - *A word at the tick from each node that has proposed* (reasoned) would spare idle nodes a message. But nearly every node of a small busy cluster proposes, and the root would have to wait a round trip for words that might come.
 - *The root could see what is in flight,* since on three nodes it follows every shard (reasoned). That fails with a fourth node, and for entries that need no report.
 - A leader cannot tell from its own proposals which are in this tick and which wait for the next. It asks the replica how many are still queued.
+
+## What both gained
+
+They were timed together with [the judge](one-judge.md), which found nobody late, and not apart. Three one-core nodes had twelve shards and scale 0.001. Two clusters took turns, on a busy machine, and the generator checked no answers.
+
+| three turns each | before | after |
+| --- | --- | --- |
+| at 50,000 requests a second: a write's p50, ms | 10.2, 11.2, 11.2 | 7.9, 8.6, 7.2 |
+| its p99, ms | 20, 38, 20 | 24, 29, 13 |
+| cores at work | 1.70, 1.75, 1.71 | 1.62, 1.66, 1.60 |
+| epochs a second | 131, 125, 131 | 144, 136, 145 |
+| messages a second | 4,680, 4,250, 4,350 | 5,270, 4,750, 4,930 |
+| saturated, thousands of reads a second | 82, 80, 81 | 97, 93, 102 |
+| a lone insert on three shards, the mean of the three nodes, ms | 2.2, 3.3, 2.7 | 2.3, 2.1, 2.3 |
+
+The gain at saturation is three times what a spike without any roll call gave, so part of it may lie in the two clusters. The search for the main number was not run.
+There are no fewer messages for each epoch: the two that the motion saves go to say that nodes are through. Those could ride on the last report.
+
+## What went wrong
+
+- Where reports come at all times, a tick closed twice: when all were through, and at the learnt time. Reports that come after an early closing have now missed that tick's.
+- A voter can now answer a write before the root knows that it has settled. A watch that began on the root just then was told of that write. It now starts at the ground.

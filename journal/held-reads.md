@@ -12,6 +12,25 @@ So one stalling node gave every other node's changed keys a p99 of 24 to 40 ms, 
 - **A node asks at most once a millisecond on average,** or over loopback one slow node would keep the voters' punctual threads busy.
 - Questions run on the punctual thread, so they wait for no worker on either side.
 
+## What it gained
+
+Three stores and two cache nodes share four cores of a busy machine. One cache node is stopped for a share of its time, in stalls of 1 to 100 ms. The figures are the p99 of the *other* one's reads of a count that changes 100 times a second, from one run each.
+Reads of a count that never changes had a p99 of 3 to 5.5 ms throughout, which was the machine's.
+
+| time lost | none | 10% | 33% | 66% |
+| --- | --- | --- | --- | --- |
+| `8c35c5ac`, ms | 4.2 | 23.9 | 37.8 | 40.1 |
+| with this, ms | 4.9 | 5.2 | 5.7 | 5.7 |
+
+On [the rig for one of forty](../crates/bench/FORTY.md), with round trips of 2.2 ms and six stalling neighbours, in one run each. The second build also keeps more results, by another change.
+
+| | a count's p50, p99, ms | the slowest query's p99 | a write's p50, p99 | µs for a read, saturated |
+| --- | --- | --- | --- | --- |
+| `8c35c5ac` | 7.0, 39.9 | 42.4 | 98, 169 | 52.8 |
+| with this | 4.7, 13.6 | 17.0 | 96, 161 | 53.8 |
+
+**So this alone does not meet the aim for reads,** which is a count's p50 under 0.5 ms. Two reads in three are still held, for 5.2 ms on average: the rest of the question that is under way, and then their own. [A schedule](schedule.md) is needed.
+
 ## Options that were not taken (reasoned)
 
 - *Asking at once in a flat tree too.* Settling there takes about a millisecond, and going back costs a miss a second fill.
@@ -21,6 +40,7 @@ So one stalling node gave every other node's changed keys a p99 of 24 to 40 ms, 
 
 - We wrote the voters' answer back to a whole new majority. A distant voter's own register always lags, so each of its questions took two round trips: 1.6 s for a read over links of 200 ms. It now tells only those that lacked the epoch.
 - The root's question was passed on by any voter, so a node with one working link could read. Asking a majority lost that. After half a lease a node now has any voter ask for it.
+- Each question also told the voters what its node took to have settled. A node of an abandoned history has no lease, so it asks all the time, and its numbers are used again. We found that by reading, and no test shows it. A question now tells nothing.
 - A node without a lease did not time its renewals, and so did not know how long an answer usually takes.
 
 ## What nodes count

@@ -27,12 +27,39 @@ Three things are charged:
 
 Two probes of links remain, for [slow](bugs/ad24-one-slow-link-delayed-every-write.md) and for narrow ones, and so does the watch for a disk that hangs. They compare by experiment, and feed the same plea.
 
+## What it gained
+
+**Two busy loops on the core of one of three nodes,** at 24,000 requests a second. These are the other two nodes' clients, in three spells each, once the loops had run for 5 s.
+
+| | quiet | `8c35c5ac` | now | now, on a machine that was also compiling |
+| --- | --- | --- | --- | --- |
+| reads' p99, ms | 0.4 to 1.4 | 75, 45, 45 | 0.5, 0.6, 0.6 | 5.6, 4.7, 4.7 |
+| writes' p50, ms | 5 to 7 | 116, 150, 195 | 5, 5, 6 | 9, 12, 11 |
+| the starved node's own reads a second, of 8,000 | | 3,450, 2,670, 2,200 | 2,150, 2,090, 2,010 | 1,530, 960, 810 |
+
+**Its own clients are worse off.** It follows 140 epochs a second, where it used to slow them to 30.
+
+**A cache node that stalls,** as in [the entry on held reads](held-reads.md). This is the p99 of others' writes in ms, over 12 s that include finding it out. The aim was 25, and 5 for changed keys, which had 3.7 to 4.9 in all runs.
+
+| time lost | none | 10% | 33% | 66% |
+| --- | --- | --- | --- | --- |
+| `8c35c5ac` | 19 | 59 | 83 | 87 |
+| now, three seeds | 12, 19, 24 | 16, **37**, **44** | 12, 23, **32** | 15, **27**, 21 |
+
+The last two seeds ran at a load of 150 on 32 cores. But the misses at 10% are probably the judge's: it needs three stalls, and then about half a second for the verdict to spread and the lease to run out.
+
+**On the rig for one of forty it gains nothing as that stands:** writes took 96 ms at p50 before and after. Six of its 17 nodes stall, which is over a quarter, so one of them is the standard and none is twice as bad.
+With four of 15, in a flat tree and one run each, writes went from 49 ms at p50 and 230 at p99 to 41 and 119. Letting the worst quarter go, whenever they are far behind the *median*, should be tried next. So should giving up the lease at once.
+
 ## Not throwing everyone off
 
 - **The standard remembers for 10 s.** Stalls come by chance, so on a machine that is busy for all, the peers' last second may be clean.
 - **A shortage is compared for each unit of work.** On a shared machine the one node with clients loses the most time, but its idle peers wait even longer for each microsecond that they run.
 - **A node that is merely busy is not late among three or four.** It may be the only one with clients, and they would pay a round trip for each read.
+- *A wrong guess:* the probation began only once the debt had faded, which kept a throttled node out for 15 s. It now counts from the last charge.
 - A late node is acquitted at once when its peers are no better off. Otherwise its probation is 5 s, and 30 s if it relapses within a minute.
+
+**What it leaves.** A node on probation keeps its place although its record has faded. If a second of three is late meanwhile, that hands over what it leads, but writes wait for it until the probation ends.
 
 ## Options that were not taken (reasoned)
 

@@ -11,3 +11,5 @@ run of pauses of 100 to 150 ms counted for almost nothing.
 **Test.** `crates/replica/src/stalls.rs`: `pauses_that_end_soon_after_each_tick_is_due_are_seen_whole`.
 
 **Cost.** A node whose pauses exceed 40 ms hands over what it leads sooner than it did. One that runs steadily wakes no more often.
+
+**Since.** That file and its test went with [the one judge](../one-judge.md), whose naps are likewise shorter after a stall.

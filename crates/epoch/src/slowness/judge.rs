@@ -1,7 +1,8 @@
 //! Whether this node is *late*, by one account of the time that it has lost, and by its peers' accounts. No I/O.
 //!
 //! Invariant: a node is found late only beside peers that have lately lost far less. So a machine that is busy for
-//! all of them makes none late, and at most a quarter are at once, or two, and never a majority.
+//! all of them makes none late, and at most a quarter are unsteady and late at once, or two. More may be on probation,
+//! and it is the sequencer that keeps them to a minority.
 
 use std::time::Duration;
 
