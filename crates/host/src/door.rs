@@ -8,8 +8,12 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::future::poll_fn;
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
 use std::time::Duration;
 
 use futures::future::{AbortHandle, AbortRegistration, Abortable};
@@ -17,6 +21,8 @@ use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::workers::footprint;
 
 /// A stranger is sure of its seat for this long, times the number of strangers. So a crowd of real clients
 /// has time to log in, and yet a full queue of the kernel's is through in about a second.
@@ -30,7 +36,7 @@ const SETBACK: Duration = Duration::from_millis(100);
 type Strangers = BTreeMap<IpAddr, BTreeMap<u64, (Instant, AbortHandle)>>;
 
 tokio::task_local! {
-    static VISIT: Visit;
+    static VISIT: Arc<Visit>;
 }
 
 pub struct Door {
@@ -46,6 +52,7 @@ pub struct Seat(Visit, AbortRegistration);
 struct Visit {
     strangers: Arc<Mutex<Strangers>>,
     key: (IpAddr, u64),
+    is_welcome: AtomicBool,
     _seat: OwnedSemaphorePermit,
 }
 
@@ -67,7 +74,7 @@ impl Door {
         self.arrivals += 1;
         let (strangers, key) = (self.strangers.clone(), (remote.ip(), self.arrivals));
         strangers.lock().entry(key.0).or_default().insert(key.1, (Instant::now(), handle));
-        (stream, Seat(Visit { strangers, key, _seat }, registration))
+        (stream, Seat(Visit { strangers, key, is_welcome: false.into(), _seat }, registration))
     }
 
     async fn make_room(&self) -> OwnedSemaphorePermit {
@@ -108,13 +115,30 @@ fn remove(strangers: &mut Strangers, (address, number): (IpAddr, u64)) -> Option
 impl Seat {
     /// Runs all that is done with the connection, or drops it if the seat goes to a newcomer.
     pub fn hold<F: Future>(self, serving: F) -> impl Future<Output = ()> + use<F> {
-        futures::FutureExt::map(VISIT.scope(self.0, Abortable::new(serving, self.1)), drop)
+        let (visit, registration, serving) = (Arc::new(self.0), self.1, Box::pin(serving));
+        async move {
+            // So that the connection is closed before its seat is free.
+            let mut serving = serving;
+            footprint::always_touches(&*serving);
+            let as_stranger = poll_fn(|context| match serving.as_mut().poll(context) {
+                Poll::Pending if !visit.is_welcome.load(Relaxed) => Poll::Pending,
+                polled => Poll::Ready(polled.is_pending()),
+            });
+            // After that its seat is safe, and no request pays for finding that out.
+            let as_stranger = VISIT.scope(visit.clone(), Abortable::new(as_stranger, registration));
+            if Box::pin(as_stranger).await == Ok(true) {
+                serving.await;
+            }
+        }
     }
 }
 
 /// Called once, when the task's connection has proved who it is. It never ends if the seat is already lost.
 pub async fn welcome() {
-    let is_lost = VISIT.try_with(|it| remove(&mut it.strangers.lock(), it.key).is_none());
+    let is_lost = VISIT.try_with(|it| {
+        it.is_welcome.store(remove(&mut it.strangers.lock(), it.key).is_some(), Relaxed);
+        !it.is_welcome.load(Relaxed)
+    });
     // A simulated connection came through no door.
     if is_lost.unwrap_or(false) {
         std::future::pending().await

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tokio::sync::Semaphore;
+use tributary_host::workers::footprint;
 use tributary_sql::{Parsed, Statement, Template};
 use tributary_value::heap::{self, Claim};
 use tributary_value::share::Share;
@@ -411,6 +412,10 @@ impl<'a> Binder<'a> {
     pub fn statement(self, name: &[u8]) -> SqlResult<&'a Arc<Held>> {
         self.named.is_fresh &= name.is_empty();
         let held = self.named.get(name)?;
+        if !name.is_empty() {
+            footprint::touches(held);
+            footprint::touches(&**held);
+        }
         self.blocks.admit(held.0.parsed.as_ref())?;
         if let Some(new) = self.rebound(&held.0)? {
             self.named.insert(name, new);

@@ -23,12 +23,13 @@ use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tributary_host::workers::{HangUp, Socket};
+use tributary_host::workers::{HangUp, Socket, footprint};
 use tributary_value::heap::Claim;
 use tributary_value::share;
 use tributary_value::{SqlError, SqlState};
 
 use crate::codec::{HEADER_BYTES, LARGE_MESSAGE_BYTES, Room, message_size};
+use crate::session::Canceller;
 use crate::{Gateway, Shared};
 pub use connections::Connections;
 pub use departure::attend;
@@ -91,9 +92,11 @@ impl Gateway {
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + Sync + 'a,
         hang_up: Option<HangUp>,
     ) -> std::pin::Pin<Box<dyn Future<Output = ()> + Send + 'a>> {
-        Box::pin(
-            async move { share::of_connection(pin!(self.secure_and_serve(stream, hang_up))).await },
-        )
+        let serving = Box::pin(async move {
+            share::of_connection(pin!(self.secure_and_serve(stream, hang_up))).await
+        });
+        footprint::always_touches(&*serving);
+        serving
     }
 
     async fn secure_and_serve(
@@ -113,7 +116,9 @@ impl Gateway {
                 self.serve_session(stream, hang_up).await;
             }
         };
-        Box::pin(encrypted).await;
+        let encrypted = Box::pin(encrypted);
+        footprint::always_touches(&*encrypted);
+        encrypted.await;
     }
 
     async fn serve_session(
@@ -125,8 +130,10 @@ impl Gateway {
         _ = hang_up.map(|hang_up| protocol.session.canceller().hang_up.set(hang_up));
         let mut listing = None;
         let served = async {
-            listing = Some(startup::accept(&self.0, &mut stream, &mut protocol.session).await?);
+            listing =
+                Some(Box::pin(startup::accept(&self.0, &mut stream, &mut protocol.session)).await?);
             let canceller = protocol.session.canceller().clone();
+            footprint::always_touches(&*canceller);
             canceller
                 .while_it_has_its_locks(pin!(converse(&self.0, &mut stream, &mut protocol)))
                 .await?
@@ -135,11 +142,11 @@ impl Gateway {
             && !protocol.is_sending
         {
             tracing::debug!(%error, "closing a client's connection");
-            startup::say_farewell(&mut stream, protocol.sendable(), &error).await;
+            Box::pin(startup::say_farewell(&mut stream, protocol.sendable(), &error)).await;
         }
         // Thousands may leave at once, and freeing each takes as long as several hits.
         drop(listing);
-        self.0.connections.make_way().await;
+        Box::pin(self.0.connections.make_way()).await;
     }
 
     /// Lets each connection finish the statements that it has received, and then closes it. The
@@ -160,7 +167,7 @@ async fn converse(
     loop {
         while protocol.is_copying_out() {
             let revoked = protocol.session.revoked();
-            unless(revoked, Box::pin(protocol.copy_out(stream))).await?;
+            Box::pin(unless(revoked, protocol.copy_out(stream))).await?;
         }
         let size = message_size(&input)?;
         let is_ready = |size: &usize| {
@@ -177,7 +184,7 @@ async fn converse(
             protocol.session.caller.forget_assurance();
             match size {
                 Some(size) if size > BUFFER_BYTES => {
-                    receive_large(shared, stream, protocol, &input, size).await?;
+                    Box::pin(receive_large(shared, stream, protocol, &input, size)).await?;
                     input.clear();
                 }
                 _ => {
@@ -215,15 +222,8 @@ async fn converse(
         let answered = protocol.answer_hit(&input, size);
         statements += usize::from(is_statement || answered.is_some());
         if answered.is_none() && !protocol.handle_at_once(tag, body) {
-            // Finished statements of a pipeline should not wait for this one.
-            if protocol.has_finished_reply() {
-                send(stream, protocol).await?;
-            }
-            if protocol::may_write(tag) {
-                departure::check_is_there(stream, &canceller).await?;
-            }
-            let handled = pin!(protocol.handle(tag, body, &input[size..]));
-            attend(stream, &canceller, tag == protocol::COPY_DATA, handled).await??;
+            // In memory that the core has just used for another, where the connection's own would be cold.
+            Box::pin(handle(stream, protocol, &canceller, &input, size)).await?;
         }
         if protocol.is_copying_in() != is_loading {
             is_loading = !is_loading;
@@ -235,6 +235,26 @@ async fn converse(
             tokio::task::yield_now().await;
         }
     }
+}
+
+/// Deals with the message of `size` bytes that `input` starts with, whatever it takes.
+async fn handle(
+    stream: &mut (impl AsyncWrite + Unpin),
+    protocol: &mut Protocol,
+    canceller: &Canceller,
+    input: &[u8],
+    size: usize,
+) -> Result<(), Closed> {
+    // Finished statements of a pipeline should not wait for this one.
+    if protocol.has_finished_reply() {
+        send(stream, protocol).await?;
+    }
+    let (tag, body) = (input[0], &input[HEADER_BYTES..size]);
+    if protocol::may_write(tag) {
+        departure::check_is_there(stream, canceller).await?;
+    }
+    let handled = pin!(protocol.handle(tag, body, &input[size..]));
+    attend(stream, canceller, tag == protocol::COPY_DATA, handled).await?
 }
 
 /// For a session that has been [revoked](crate::Session::revoked). Its next message ends it, which lets a driver

@@ -16,6 +16,7 @@ mod alarm;
 mod arrival;
 mod aside;
 mod cores;
+pub mod footprint;
 mod queue;
 mod relief;
 mod socket;
@@ -26,6 +27,7 @@ mod worker;
 use std::cell::Cell;
 use std::io;
 use std::num::NonZeroUsize;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::{Duration, Instant};
@@ -35,6 +37,7 @@ use async_task::{Builder, ScheduleInfo, WithInfo};
 use self::aside::{Aside, GOES_ASIDE};
 pub use self::aside::{COSTLY, aside_if_costly};
 pub use self::cores::use_any_core;
+use self::footprint::Footprint;
 use self::queue::Cause;
 pub use self::relief::is_one_too_many;
 pub use self::socket::{HangUp, Presence, Socket};
@@ -46,11 +49,11 @@ const PROBATION: Duration = Duration::from_secs(300);
 
 type Task = async_task::Runnable<Affinity>;
 
-#[derive(Clone, Copy)]
 struct Affinity {
     home: &'static Worker,
     aside: &'static Aside,
-    is_client: bool,
+    /// Only a client's task has one.
+    footprint: Option<Arc<Footprint>>,
     /// Until then it waits in the [latecomers' line](queue).
     latecomer_until: u64,
 }
@@ -122,7 +125,7 @@ impl Workers {
     /// A task that nothing can wake any more is dropped.
     pub fn spawn(&'static self, task: impl Future<Output = ()> + Send + 'static) {
         let home = &self.all[self.next_home.fetch_add(1, Relaxed) % self.all.len()];
-        start(Affinity { home, aside: &self.aside, is_client: false, latecomer_until: 0 }, task);
+        start(Affinity { home, aside: &self.aside, footprint: None, latecomer_until: 0 }, task);
     }
 
     /// Starts a client's task on the worker that has the fewest. What arrives on its [`Socket`]
@@ -133,13 +136,17 @@ impl Workers {
         home.clients.fetch_add(1, Relaxed);
         let is_busy = self.is_polling.load(Relaxed);
         let latecomer_until = if is_busy { self.nanos() + PROBATION.as_nanos() as u64 } else { 0 };
-        start(
-            Affinity { home, aside: &self.aside, is_client: true, latecomer_until },
-            async move {
-                task.await;
-                home.clients.fetch_sub(1, Relaxed);
-            },
-        );
+        let (footprint, mut task) = (Arc::<Footprint>::default(), Box::pin(task));
+        let placement = Affinity {
+            home,
+            aside: &self.aside,
+            footprint: Some(footprint.clone()),
+            latecomer_until,
+        };
+        start(placement, async move {
+            footprint.record(task.as_mut()).await;
+            home.clients.fetch_sub(1, Relaxed);
+        });
     }
 
     /// Whether workers with nothing to do keep looking for work, rather than sleep.
@@ -169,7 +176,8 @@ fn start(placement: Affinity, task: impl Future<Output = ()> + Send + 'static) {
 }
 
 fn schedule(task: Task, info: ScheduleInfo) {
-    let Affinity { home, aside, is_client, .. } = *task.metadata();
+    let Affinity { home, aside, ref footprint, .. } = *task.metadata();
+    let is_client = footprint.as_ref().inspect(|it| footprint::fetch_now(&***it)).is_some();
     match DOING.get() {
         Doing::Looking if is_client => home.push(task, Cause::Request),
         _ if info.woken_while_running && GOES_ASIDE.take() => {

@@ -142,14 +142,23 @@ impl<T: Seniority> Queue<T> {
         {
             return Some(task);
         }
-        let is_latecomers_turn =
-            self.streak + 1 >= LATECOMERS_ONE_IN || self.regulars.tasks.is_empty();
-        if is_latecomers_turn && !self.latecomers.tasks.is_empty() {
+        if self.is_latecomers_turn() {
             self.streak = 0;
             return self.latecomers.next();
         }
         self.streak = LATECOMERS_ONE_IN.min(self.streak + 1);
         self.regulars.next()
+    }
+
+    fn is_latecomers_turn(&self) -> bool {
+        !self.latecomers.tasks.is_empty()
+            && (self.streak + 1 >= LATECOMERS_ONE_IN || self.regulars.tasks.is_empty())
+    }
+
+    /// The line whose turn is next. It is in the order in which its tasks will run.
+    pub fn coming(&self) -> impl Iterator<Item = &T> {
+        let line = if self.is_latecomers_turn() { &self.latecomers } else { &self.regulars };
+        line.tasks.iter().map(|(_, task)| task)
     }
 
     /// How many [`Queue::next_in_line`] has to give.

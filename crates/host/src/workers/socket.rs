@@ -22,7 +22,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::task::coop;
 
-use super::{DOING, Doing, arrival, stalls};
+use super::{DOING, Doing, arrival, footprint, stalls};
 use crate::Histogram;
 
 /// How many ready sockets one poll returns. Any others come with the next.
@@ -227,6 +227,7 @@ impl Socket {
     /// For noticing that the other end has gone, while nothing is reading. From now on it is taken for a client's.
     pub fn hang_up(&self) -> HangUp {
         self.readiness.read.lock().heard = Some(stalls::watch());
+        footprint::always_touches(&*self.readiness);
         arrival::ask_for_stamps(self.as_fd());
         HangUp(self.readiness.clone())
     }
@@ -279,6 +280,7 @@ impl AsyncRead for Socket {
             drop(read);
             let was_awaited = std::mem::replace(&mut self.is_awaited, taken.is_pending());
             let is_closed = ready!(taken)?;
+            footprint::fetch_passing();
             // SAFETY: `recv` only ever writes initialized bytes.
             let room = unsafe { buffer.unfilled_mut() };
             let (length, is_full) = match self.receive(room, heard.filter(|_| was_awaited)) {

@@ -19,7 +19,7 @@ use super::queue::{Cause, Queue};
 use super::relief::Duty;
 use super::socket::Sockets;
 use super::timers::Timers;
-use super::{DOING, Doing, GOES_LAST, Task, Workers};
+use super::{DOING, Doing, GOES_LAST, Task, Workers, footprint};
 use crate::Histogram;
 
 /// A round gives the line at least this long, and one part in so many of what the work in progress
@@ -115,6 +115,21 @@ impl Worker {
         self.timers.fire(workers.started + Duration::from_nanos(now));
     }
 
+    /// Also starts to fetch the [`footprint`] of the one after it, and its own if it `is_first` of its round.
+    fn next_in_line(&self, is_first: bool) -> Option<Task> {
+        let mut queue = self.queue.lock();
+        let task = queue.next_in_line()?;
+        // In a long line even the way to a footprint has gone cold, so each step of it is fetched a turn earlier.
+        let mut coming = queue.coming().map(Task::metadata);
+        let [next, second, third] = std::array::from_fn(|_| coming.next());
+        third.inspect(|it| footprint::fetch_now(*it));
+        second.and_then(|it| it.footprint.as_deref()).inspect(|it| footprint::fetch_now(*it));
+        for affinity in [is_first.then(|| task.metadata()), next].into_iter().flatten() {
+            affinity.footprint.as_ref().inspect(|it| it.fetch());
+        }
+        Some(task)
+    }
+
     fn fall_asleep(&self) -> bool {
         let queue = self.queue.lock();
         self.signs.is_asleep.store(queue.is_empty(), Relaxed);
@@ -194,8 +209,8 @@ impl Thread<'_> {
         }
         let now = self.workers.nanos();
         let end = now + ((now - started) / LINE_ONE_IN).max(SHARE);
-        for _ in 0..in_line {
-            let Some(task) = worker.queue.lock().next_in_line() else { break };
+        for turn in 0..in_line {
+            let Some(task) = worker.next_in_line(turn == 0) else { break };
             self.run(task).await;
             if self.workers.nanos() > end {
                 break;

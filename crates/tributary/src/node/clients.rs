@@ -63,7 +63,7 @@ async fn serve_client(stream: TcpStream, process: Arc<Process>) {
                     .with_hint(
                         "The node is waiting to join a cluster. A new one needs `tributary init`.",
                     );
-            tributary_gateway::refuse(stream, process.secrets.as_deref(), &error).await;
+            Box::pin(tributary_gateway::refuse(stream, process.secrets.as_deref(), &error)).await;
         }
     }
 }
