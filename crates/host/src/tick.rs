@@ -44,6 +44,9 @@ pub struct Traffic {
     pub idle: f32,
     /// How long its clients' requests waited for a worker, on average. `None` if it has next to no clients.
     pub queueing: Option<Duration>,
+    /// How long peers' messages and committed entries waited here, weighed so as to compare with `queueing`. A client that
+    /// waits for a lookup or a write is in no line of its own node's.
+    pub backlog: Duration,
 }
 
 impl Host {

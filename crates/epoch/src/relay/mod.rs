@@ -503,8 +503,13 @@ impl Relay {
 
     /// This node's, for its next attendance. A slow node's queue is its own trouble, and holds back no other's work.
     pub fn note_traffic(&mut self, traffic: Traffic) {
-        let queueing = traffic.queueing.filter(|_| !self.membership.is_slow(self.me));
-        self.tempo.own = Strain::of(Traffic { queueing, ..traffic });
+        let excused = Traffic {
+            queueing: traffic.queueing.and(Some(Duration::ZERO)),
+            backlog: Duration::ZERO,
+            ..traffic
+        };
+        self.tempo.own =
+            Strain::of(if self.membership.is_slow(self.me) { excused } else { traffic });
     }
 
     /// Relays need the tick to merge reports. And nodes that are late have no time to spare, whatever
@@ -728,7 +733,7 @@ impl Relay {
             self.outputs.extend((!parcels.is_empty()).then_some(Output::Parcels(parcels)));
             if let Some(attendance) = attendance {
                 self.pulse.lateness = attendance.standard.usual().as_micros() as u32;
-                self.pulse.queueing = attendance.strain.queueing;
+                self.pulse.queueing = attendance.strain.queueing();
                 self.outputs.push(Output::Attendance(attendance));
             }
             return self.outputs.push(Output::Account(account));

@@ -32,8 +32,9 @@ pub(crate) struct Strain {
     reads: f32,
     /// That of the busiest node, since a write waits for them all.
     crowding: f32,
-    /// The longest of any node, in microseconds. It sets the pace of background work, and not the tick.
-    pub queueing: Option<u32>,
+    /// The longest queueing or backlog of any node, in microseconds. It sets the pace of background work, and not the tick.
+    queueing: u32,
+    has_clients: bool,
 }
 
 fn crowding(idle: f32) -> f32 {
@@ -41,9 +42,16 @@ fn crowding(idle: f32) -> f32 {
 }
 
 impl Strain {
-    pub fn of(Traffic { reads, writes, idle, queueing }: Traffic) -> Strain {
-        let queueing = queueing.map(|it| it.as_micros() as u32);
-        Strain { writes, reads: reads * crowding(idle), crowding: crowding(idle), queueing }
+    pub fn of(Traffic { reads, writes, idle, queueing, backlog }: Traffic) -> Strain {
+        let has_clients = queueing.is_some();
+        let queueing = backlog.max(queueing.unwrap_or_default()).as_micros() as u32;
+        Strain {
+            writes,
+            reads: reads * crowding(idle),
+            crowding: crowding(idle),
+            queueing,
+            has_clients,
+        }
     }
 
     pub fn merge(&mut self, other: Strain) {
@@ -51,6 +59,12 @@ impl Strain {
         self.reads += other.reads;
         self.crowding = self.crowding.max(other.crowding);
         self.queueing = self.queueing.max(other.queueing);
+        self.has_clients |= other.has_clients;
+    }
+
+    /// `None` if no client could be waiting in it.
+    pub fn queueing(self) -> Option<u32> {
+        self.has_clients.then_some(self.queueing)
     }
 
     /// How many ticks it calls for in the longest period. The next write counts, so that a quiet cluster is ready for it.
@@ -103,7 +117,7 @@ mod tests {
                     reads: 1e4 - writes,
                     writes,
                     idle,
-                    queueing: None,
+                    ..Traffic::default()
                 }));
             }
             tempo.adjust(strain, LONGEST);

@@ -6,7 +6,8 @@
 //! share also makes [steps](Host::stride) small, since a request may have to wait for the whole of one.
 //!
 //! Whatever is written is applied by other nodes and heard by all, so while a node does such work it goes by the
-//! longest queue [in the cluster](Host::hear_queueing). Where nobody has clients, nothing waits.
+//! longest queue [in the cluster](Host::hear_queueing). A client may also be waiting for a node that it is not connected
+//! to, so each node's [backlog](Traffic::backlog) counts as well. While no node has clients, nothing waits.
 //!
 //! Invariant: each [`Chore`] gets its [least share](Chore::least_share), whatever the queues and the other chores do.
 //! A step holds nothing while it runs, so one that is stuck or dropped stops no other.
@@ -16,7 +17,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use crate::{Bug, Counter, Host, MetricName, Metrics};
+use crate::{Bug, Counter, Histogram, Host, MetricName, Metrics, Traffic};
 
 /// The mean wait of a request that the share is steered to. Its p99 is then about ten times that.
 const TARGET: Duration = Duration::from_micros(500);
@@ -72,6 +73,7 @@ pub(crate) struct Budget {
     lines: [tokio::sync::Mutex<()>; Chore::ALL.len()],
     spent: [Counter; Chore::ALL.len()],
     waited: [Counter; Chore::ALL.len()],
+    apply_queueing: Histogram,
 }
 
 /// The budget's state. It reads no clock.
@@ -100,12 +102,15 @@ impl Ledger {
         }
     }
 
-    /// Brings the share up to `now`, for a step of `chore` on a node whose own requests queue for `near`.
-    fn steer(&mut self, chore: Chore, near: Option<Duration>, now: Instant) {
+    /// Brings the share up to `now`, for a step of `chore` on a node with this `traffic`.
+    fn steer(&mut self, chore: Chore, traffic: Traffic, now: Instant) {
         if chore.reaches_far() {
             self.reaches_far_until = now + MEMORY;
         }
-        let queueing = near.max(self.far.filter(|_| now < self.reaches_far_until));
+        let near = traffic.queueing.or(self.far.and(Some(Duration::ZERO)));
+        let queueing = near
+            .map(|it| it.max(traffic.backlog))
+            .max(self.far.filter(|_| now < self.reaches_far_until));
         let since = std::mem::replace(&mut self.steered, now);
         self.is_free = queueing.is_none();
         self.share = match queueing {
@@ -154,6 +159,10 @@ impl Budget {
         Self {
             ledger: Mutex::new(Ledger::new(Instant::now())),
             lines: Default::default(),
+            apply_queueing: metrics.histogram(
+                "tributary_apply_queue_seconds",
+                "How long committed entries waited for a thread to apply them.",
+            ),
             spent: counters(
                 "tributary_background_work_microseconds_total",
                 "The reckoned cost of background work that this node has begun.",
@@ -206,16 +215,21 @@ impl Host {
         items
     }
 
-    /// The longest [queueing](crate::Traffic::queueing) of any node, from whoever hears the cluster.
+    /// For whoever applies the log. It is part of the node's [backlog](Traffic::backlog).
+    pub fn apply_queueing(&self) -> &Histogram {
+        &self.0.budget.apply_queueing
+    }
+
+    /// The longest [queueing](Traffic::queueing) or backlog of any node, if any has clients, from whoever hears the cluster.
     pub fn hear_queueing(&self, longest: Option<Duration>) {
         self.0.budget.ledger.lock().far = longest.filter(|_| !self.has_bug(Bug::FarQueuesUnheard));
     }
 
     fn steered(&self, chore: Chore) -> (parking_lot::MutexGuard<'_, Ledger>, Instant) {
-        let near = self.traffic().queueing;
+        let traffic = self.traffic();
         let mut ledger = self.0.budget.ledger.lock();
         let now = Instant::now();
-        ledger.steer(chore, near, now);
+        ledger.steer(chore, traffic, now);
         (ledger, now)
     }
 }

@@ -4,7 +4,6 @@ use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
 use super::*;
-use crate::Traffic;
 use crate::memory::Network;
 
 const MS: Duration = Duration::from_millis(1);
@@ -72,10 +71,22 @@ async fn under_overload_each_chore_gets_its_least_share_however_many_jobs_it_has
 async fn another_nodes_queue_slows_only_work_that_falls_on_it() {
     let host = node(None);
     host.hear_queueing(OVERLOAD);
+    shares(&host, [Chore::Rebuild], 30 * SPELL).await;
     let [near] = shares(&host, [Chore::Rebuild], 10 * SPELL).await;
     shares(&host, [Chore::Load], 10 * SPELL).await;
     let [far] = shares(&host, [Chore::Load], 10 * SPELL).await;
     assert!(near > 4.0 && far < 1.2 * LEAST_SHARE, "{near} and {far}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_slows_a_node_without_clients_only_while_another_has_some() {
+    let host = node(None);
+    host.set_traffic(Traffic { backlog: 10 * MS, ..Traffic::default() });
+    host.hear_queueing(Some(Duration::ZERO));
+    let [needed] = shares(&host, [Chore::Rebuild], 10 * SPELL).await;
+    host.hear_queueing(None);
+    let [alone] = shares(&host, [Chore::Rebuild], 10 * SPELL).await;
+    assert!(alone > 4.0 && needed < 1.2 * LEAST_SHARE, "{alone} and {needed}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,4 +1,4 @@
-//! How long a client's request lay in its socket, by the kernel's own stamp.
+//! How long a client's request or a peer's message lay in its socket, by the kernel's own stamp.
 //!
 //! A worker cannot tell by itself. Most of a long wait is over before it looks: it was in another task, or another
 //! thread had its core. And to one that has slept, a burst of requests looks the same as having been woken late.
@@ -10,10 +10,21 @@ use std::time::{Duration, SystemTime};
 
 use rustix::io::Errno;
 
+use crate::Histogram;
+
 /// One request in so many is timed, which costs it a tenth of a microsecond or two.
 const TIMED_ONE_IN: u32 = 8;
 /// The stamp is by the time of day, which can jump.
 const LONGEST: Duration = Duration::from_secs(10);
+
+/// For a sample of reads, the time from the arrival of their data at this machine.
+#[derive(Clone, Default)]
+pub struct Queueing {
+    /// But for the data of their loads.
+    pub clients: Histogram,
+    /// Every socket that is not a client's.
+    pub peers: Histogram,
+}
 
 /// Whether the request that this thread is about to read is one to time.
 pub fn is_to_be_timed() -> bool {

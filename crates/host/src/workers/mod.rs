@@ -34,6 +34,7 @@ use std::time::{Duration, Instant};
 
 use async_task::{Builder, ScheduleInfo, WithInfo};
 
+pub use self::arrival::Queueing;
 use self::aside::{Aside, GOES_ASIDE};
 pub use self::aside::{COSTLY, aside_if_costly};
 pub use self::cores::use_any_core;
@@ -42,7 +43,6 @@ use self::queue::Cause;
 pub use self::relief::is_one_too_many;
 pub use self::socket::{HangUp, Presence, Socket};
 use self::worker::Worker;
-use crate::Histogram;
 
 /// A client that joins a busy node is a latecomer for this long, as long as a dead node is waited for.
 const PROBATION: Duration = Duration::from_secs(300);
@@ -98,13 +98,13 @@ pub struct Workers {
     started: Instant,
     next_home: AtomicUsize,
     is_polling: AtomicBool,
-    queueing: Histogram,
+    queueing: Queueing,
 }
 
 impl Workers {
     /// The threads run until the process ends.
     pub fn start(count: NonZeroUsize, stack_bytes: usize) -> io::Result<&'static Workers> {
-        let queueing = Histogram::default();
+        let queueing = Queueing::default();
         let workers: &Workers = Box::leak(Box::new(Workers {
             all: (0..count.get()).map(|_| Worker::new(&queueing)).collect::<io::Result<_>>()?,
             aside: Aside::new(count.get(), stack_bytes),
@@ -159,8 +159,8 @@ impl Workers {
         Duration::from_nanos(self.all.iter().map(|worker| worker.idle.load(Relaxed)).sum())
     }
 
-    /// For a sample of clients' requests, the time from their arrival at this machine until they were read.
-    pub fn queueing(&self) -> &Histogram {
+    /// How long what has arrived for them has waited.
+    pub fn queueing(&self) -> &Queueing {
         &self.queueing
     }
 

@@ -22,8 +22,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::task::coop;
 
-use super::{DOING, Doing, arrival, footprint, stalls};
-use crate::Histogram;
+use super::{DOING, Doing, Queueing, arrival, footprint, stalls};
 
 /// How many ready sockets one poll returns. Any others come with the next.
 const EVENTS: usize = 1024;
@@ -37,7 +36,7 @@ pub struct Sockets {
     registry: Registry,
     interrupter: mio::Waker,
     open: Mutex<Slab<Arc<Readiness>>>,
-    queueing: Histogram,
+    queueing: Queueing,
 }
 
 /// The sole right to look at a worker's sockets.
@@ -102,7 +101,7 @@ impl Direction {
 }
 
 impl Sockets {
-    pub fn new(queueing: Histogram) -> io::Result<Sockets> {
+    pub fn new(queueing: Queueing) -> io::Result<Sockets> {
         let poll = mio::Poll::new()?;
         Ok(Sockets {
             registry: poll.registry().try_clone()?,
@@ -228,7 +227,6 @@ impl Socket {
     pub fn hang_up(&self) -> HangUp {
         self.readiness.read.lock().heard = Some(stalls::watch());
         footprint::always_touches(&*self.readiness);
-        arrival::ask_for_stamps(self.as_fd());
         HangUp(self.readiness.clone())
     }
 
@@ -243,6 +241,7 @@ impl Socket {
             return Err(io::Error::other("not on a worker"));
         };
         let stream = mio::net::TcpStream::from_std(stream.into_std()?);
+        arrival::ask_for_stamps(stream.as_fd());
         let (sockets, readiness) = (&home.sockets, Arc::<Readiness>::default());
         *readiness.descriptor.lock() = Some(stream.as_raw_fd());
         let token = sockets.open.lock().insert(readiness.clone());
@@ -276,14 +275,20 @@ impl AsyncRead for Socket {
         let budget = ready!(coop::poll_proceed(context));
         loop {
             let mut read = self.readiness.read.lock();
-            let (taken, heard) = (read.take(context), read.heard.filter(|_| !read.is_loading));
+            let (taken, heard, is_loading) = (read.take(context), read.heard, read.is_loading);
             drop(read);
             let was_awaited = std::mem::replace(&mut self.is_awaited, taken.is_pending());
             let is_closed = ready!(taken)?;
             footprint::fetch_passing();
             // SAFETY: `recv` only ever writes initialized bytes.
             let room = unsafe { buffer.unfilled_mut() };
-            let (length, is_full) = match self.receive(room, heard.filter(|_| was_awaited)) {
+            let received = match was_awaited && !is_loading && arrival::is_to_be_timed() {
+                true => self.receive_timed(room, heard),
+                false => {
+                    recv(&self.stream, &mut *room, RecvFlags::empty()).map(|(_, length)| length)
+                }
+            };
+            let (length, is_full) = match received {
                 Ok(length) => (length, length == room.len()),
                 Err(Errno::AGAIN) => continue,
                 Err(error) => {
@@ -305,17 +310,17 @@ impl AsyncRead for Socket {
 }
 
 impl Socket {
-    /// If this is a client's request, its worker `heard` of it then.
-    fn receive(
+    /// If this is a client's socket, its worker `heard` of the data then, which will do if the kernel gives no stamp.
+    fn receive_timed(
         &self,
         room: &mut [MaybeUninit<u8>],
         heard: Option<Instant>,
     ) -> Result<usize, Errno> {
-        let Some(heard) = heard.filter(|_| arrival::is_to_be_timed()) else {
-            return recv(&self.stream, room, RecvFlags::empty()).map(|(_, length)| length);
-        };
         let (length, waited) = arrival::receive(self.as_fd(), room)?;
-        self.sockets.queueing.observe(waited.unwrap_or_else(|| heard.elapsed()));
+        let Queueing { clients, peers } = &self.sockets.queueing;
+        if let Some(waited) = waited.or_else(|| Some(heard?.elapsed())) {
+            if heard.is_some() { clients } else { peers }.observe(waited);
+        }
         Ok(length)
     }
 

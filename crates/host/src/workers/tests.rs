@@ -402,7 +402,7 @@ async fn waits_behind_a_long_task(is_loading: bool) -> (u64, Duration) {
         sent.send(()).unwrap();
     }
     in_time(idles.recv()).await.unwrap();
-    workers.queueing().totals()
+    workers.queueing().clients.totals()
 }
 
 const HELD_UP: Duration = Duration::from_millis(2);

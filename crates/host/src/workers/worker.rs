@@ -19,8 +19,7 @@ use super::queue::{Cause, Queue};
 use super::relief::Duty;
 use super::socket::Sockets;
 use super::timers::Timers;
-use super::{DOING, Doing, GOES_LAST, Task, Workers, footprint};
-use crate::Histogram;
+use super::{DOING, Doing, GOES_LAST, Queueing, Task, Workers, footprint};
 
 /// A round gives the line at least this long, and one part in so many of what the work in progress
 /// took. A write or a forwarded miss waits for a round at each of its steps, so rounds are short.
@@ -67,7 +66,7 @@ struct Signs {
 }
 
 impl Worker {
-    pub fn new(queueing: &Histogram) -> io::Result<Worker> {
+    pub fn new(queueing: &Queueing) -> io::Result<Worker> {
         let (queue, timers, clients, idle, signs) = Default::default();
         Ok(Worker { queue, sockets: Sockets::new(queueing.clone())?, timers, clients, idle, signs })
     }

@@ -19,6 +19,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
 use tributary_host::{Address, Responder};
 use tributary_store::{Batch, KeyRange, Reader, Result, disk_reads};
 
@@ -56,6 +57,8 @@ pub struct Committed {
     pub waiters: Vec<Waiter>,
     /// Its share of the group's backlog.
     pub cost: usize,
+    /// When it was handed over, unless it is meant to wait for others.
+    pub due: Option<Instant>,
 }
 
 /// The driver's part of a [`Status`]. It becomes true once the jobs before it are done.

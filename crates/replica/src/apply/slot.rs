@@ -237,6 +237,7 @@ impl Slot {
                 self.own_keys.put_skipped(job.entry.index, &mut batch);
                 skipped.push((job.entry, job.commands.clone()));
             }
+            job.due.inspect(|due| self.node.host.apply_queueing().observe(due.elapsed()));
             let wanted = !job.waiters.is_empty();
             let commands = self.replay.begin(job.entry.index, &job.commands)?;
             let (count, replies) = self.machine.apply(job.entry, commands, &mut batch, wanted)?;

@@ -7,6 +7,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use raft::eraftpb::{ConfChange, ConfChangeType, Entry, EntryType, Message, MessageType};
+use tokio::time::Instant;
 use tributary_host::Address;
 use tributary_store::{Error, Result};
 
@@ -186,7 +187,8 @@ impl Replica {
         }
         turn.unflushed_bytes += cost;
         let commands = entry.data;
-        let committed = Committed { entry: id, commands, membership, waiters, cost };
+        let due = (!can_wait).then(Instant::now);
+        let committed = Committed { entry: id, commands, membership, waiters, cost, due };
         self.group.applier.enqueue(self.group.id, Job::Apply(committed));
         Ok(())
     }

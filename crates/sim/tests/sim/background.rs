@@ -56,6 +56,18 @@ async fn a_load_that_heeds_only_its_own_node_is_noticed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_load_gives_way_to_one_nodes_backlog_only_while_another_has_clients() {
+    let stage = Stage::new().await;
+    let traffic = Traffic { backlog: SECOND, ..Traffic::default() };
+    stage.fleet.node(1).unwrap().host.set_traffic(traffic);
+    for (round, queueing) in [Some(Duration::ZERO), None].into_iter().enumerate() {
+        set_queueing(&stage, 2, queueing).await;
+        let (_, took) = load(&stage, round * ROWS..(round + 1) * ROWS).await;
+        assert_eq!(took > 2 * SECOND, queueing.is_some(), "{took:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_load_of_under_one_batch_is_all_or_nothing_however_small_the_budget() {
     let stage = Stage::new().await;
     set_queueing(&stage, 0, LONG_QUEUE).await;

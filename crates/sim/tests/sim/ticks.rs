@@ -127,7 +127,12 @@ async fn writes_are_gathered_only_as_far_as_some_node_is_short_of_time() {
         let nodes = stage.fleet.nodes();
         for (at, node) in nodes.iter().enumerate() {
             let idle = if at == round % 3 { idle } else { 1.0 };
-            node.host.set_traffic(Traffic { reads: 0.0, writes: 100.0, idle, queueing: None });
+            node.host.set_traffic(Traffic {
+                reads: 0.0,
+                writes: 100.0,
+                idle,
+                ..Traffic::default()
+            });
         }
         let look = async {
             sleep(900 * MS).await;

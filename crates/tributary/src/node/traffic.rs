@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::Instant;
-use tributary_host::workers::Workers;
-use tributary_host::{Host, Traffic};
+use tributary_host::workers::{Queueing, Workers};
+use tributary_host::{Histogram, Host, Traffic};
 
 use super::polling::{SPELL, cached_reads};
 
@@ -15,11 +15,18 @@ use super::polling::{SPELL, cached_reads};
 const FADING: f64 = 0.8;
 /// With a lower count, which is some 40 requests a second, a node has next to no clients.
 const FEWEST_TIMED: f64 = 2.5;
+/// A peer's message may wait so many times as long as a request. They come in bursts, and most requests need none.
+const PEERS_PATIENCE: u32 = 2;
+/// And an entry of the log so many. A write takes that long in any case.
+const ENTRIES_PATIENCE: u32 = 20;
 
 pub async fn measure(host: Host, workers: &'static Workers) {
     let help =
         "For one in eight of clients' requests, the time from its arrival until a worker read it.";
-    host.metrics().show("tributary_request_queue_seconds", help, workers.queueing());
+    let Queueing { clients, peers } = workers.queueing();
+    host.metrics().show("tributary_request_queue_seconds", help, clients);
+    host.metrics().show("tributary_peer_queue_seconds", "The same for peers' messages.", peers);
+    let queues = || [clients, peers, host.apply_queueing()].map(Histogram::totals);
     let mut timed_lately = 0.0;
     let totals = || {
         let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
@@ -28,15 +35,18 @@ pub async fn measure(host: Host, workers: &'static Workers) {
     };
     loop {
         let (started, before) = (Instant::now(), totals());
-        let queued = workers.queueing().totals();
+        let queued = queues();
         tokio::time::sleep(SPELL).await;
         let after = totals();
         let [reads, writes, work] = std::array::from_fn(|at| (after[at] - before[at]) as f32);
         let capacity = started.elapsed().as_secs_f32() * workers.count() as f32;
-        let (timed, waited) = workers.queueing().totals();
-        let (timed, waited) = ((timed - queued.0) as f64, waited.saturating_sub(queued.1));
-        timed_lately = FADING * timed_lately + timed;
-        let queueing = (timed_lately >= FEWEST_TIMED).then(|| waited.div_f64(timed.max(1.0)));
-        host.set_traffic(Traffic { reads, writes, idle: 1.0 - work / capacity, queueing });
+        let since = queues();
+        let timed = |at: usize| (since[at].0 - queued[at].0) as f64;
+        let mean = |at: usize| since[at].1.saturating_sub(queued[at].1).div_f64(timed(at).max(1.0));
+        let [of_clients, of_peers, of_entries] = std::array::from_fn(mean);
+        timed_lately = FADING * timed_lately + timed(0);
+        let queueing = (timed_lately >= FEWEST_TIMED).then_some(of_clients);
+        let backlog = (of_peers / PEERS_PATIENCE).max(of_entries / ENTRIES_PATIENCE);
+        host.set_traffic(Traffic { reads, writes, idle: 1.0 - work / capacity, queueing, backlog });
     }
 }
