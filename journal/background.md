@@ -38,3 +38,24 @@ It is a share of the node's threads, which doubles in 0.4 s while nobody waits, 
 
 The window of a `COPY` stays. It bounds what is in the shards' queues, which matters most when there are no readers.
 
+## The queues that a client is not in
+
+The first version heard only clients' requests. Two holes showed on reading it again, after one unexplained spell (below). A store behind cache nodes has no clients, so nothing that it suffered slowed a load.
+And on a node with spare cores, a load fills the applying thread while no request queues. So each node also reports a *backlog*: half the mean wait of peers' messages, or a twentieth of that of committed entries.
+It counts only while some node has clients. Both weights are guesses.
+
+## Tried and dropped
+
+A load at its least share still takes a quiet node's p99 from 0.5 ms to 5, because the applying thread keeps the one core for a tick of the kernel's at a time. Three nodes at 18,000 requests a second, beside a `COPY`:
+
+| | reads' p99, ms | writes' p99, ms | |
+| --- | --- | --- | --- |
+| as it is | 6.1, 5.1, 5.1; 5.1, 5.1 | 32, 27, 34; 29, 29 | |
+| workers ask the kernel for turns of 0.1 ms, so that they get the core when they wake | 12, 13, 19 | 126, 69, 106 | in turn with the first three |
+| the same with 0.7 ms | 9.4, 17, 8.6 | 69, 138, 53 | |
+| the applying thread [yields every 0.1 ms](giving-way.md) | 32, 16 | 300, 300 | in turn with the last two |
+| steps a quarter the size | 5.6, 5.6 | 34, 82 | |
+
+*Wrong guess:* that requests should simply outrank applying. With shorter turns the mean queue did fall in most runs, but a read whose answer has just changed waits for the write, so starving the applier came back to readers.
+Smaller steps changed nothing. We take it that the lumps are the indexes' batches, which gather for 200 ms whatever the step.
+

@@ -31,12 +31,12 @@ const LEAST_SHARE: f64 = 0.1;
 const MOST_SHARE: f64 = 8.0;
 /// After this long without a step, the share and the kind of work are forgotten.
 const MEMORY: Duration = Duration::from_secs(1);
-/// A step takes what the share gives in this time.
+/// A step takes what the share gives in this time, or else what has been saved up.
 const STRIDE: Duration = Duration::from_millis(10);
 /// Unless that is less than this, which would be mostly overhead.
 const LEAST_STRIDE: Duration = Duration::from_millis(2);
-/// Unused time is saved up for this long, since timers are late.
-const SLACK: Duration = Duration::from_millis(5);
+/// Unused time is saved up for this long. So work whose steps each wait for a slow round trip gets its share in larger ones.
+const SAVING: Duration = Duration::from_millis(250);
 /// However much a step spends, the next waits no longer than this.
 const LONGEST_REST: Duration = Duration::from_millis(500);
 
@@ -113,13 +113,16 @@ impl Ledger {
             .max(self.far.filter(|_| now < self.reaches_far_until));
         let since = std::mem::replace(&mut self.steered, now);
         self.is_free = queueing.is_none();
+        if now > since + MEMORY {
+            (self.paid, self.paid_at_least) = (now, [now; Chore::ALL.len()]);
+        }
         self.share = match queueing {
             None => MOST_SHARE,
             Some(_) if now > since + MEMORY => LEAST_SHARE,
             Some(queueing) => {
                 let haste = (1.0 - queueing.div_duration_f64(TARGET)).max(-MOST_HASTE);
                 // That nobody was hurt by a share which went unused is no reason to raise it.
-                let until = if haste > 0.0 { now.min(self.paid + SLACK) } else { now };
+                let until = if haste > 0.0 { now.min(self.paid + SAVING) } else { now };
                 let doublings = haste * (until - since).div_duration_f64(DOUBLING);
                 (self.share * doublings.exp2()).clamp(LEAST_SHARE, MOST_SHARE)
             }
@@ -132,9 +135,16 @@ impl Ledger {
         (!self.is_free && turn > now).then_some(turn)
     }
 
+    /// What `chore` could spend for each of the node's threads, without making its next step wait.
+    fn savings(&self, chore: Chore, now: Instant) -> Duration {
+        let saved = |paid: Instant, share| SAVING.min(now - paid).mul_f64(share);
+        saved(self.paid, self.share)
+            .max(saved(self.paid_at_least[chore as usize], chore.least_share()))
+    }
+
     /// `cost` is for each of the node's threads.
     fn charge(&mut self, chore: Chore, cost: Duration, now: Instant) {
-        let earliest = now.checked_sub(SLACK).unwrap_or(now);
+        let earliest = now.checked_sub(SAVING).unwrap_or(now);
         let pay = |paid: &mut Instant, share: f64| {
             *paid = (earliest.max(*paid) + cost.div_f64(share)).min(now + LONGEST_REST);
         };
@@ -200,8 +210,9 @@ impl Host {
 
     /// How much the next step should cost, if it can be made that small. `None` if no client could mind.
     pub fn stride(&self, chore: Chore) -> Option<Duration> {
-        let (ledger, _) = self.steered(chore);
-        (!ledger.is_free).then(|| STRIDE.mul_f64(ledger.share).max(LEAST_STRIDE))
+        let (ledger, now) = self.steered(chore);
+        let savings = ledger.savings(chore, now) * self.threads() as u32;
+        (!ledger.is_free).then(|| STRIDE.mul_f64(ledger.share).max(LEAST_STRIDE).max(savings))
     }
 
     /// Waits for the turn of a step of up to `most` items that cost so much `each`, and says how many it may have.

@@ -68,6 +68,17 @@ async fn under_overload_each_chore_gets_its_least_share_however_many_jobs_it_has
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_job_whose_steps_wait_for_slow_round_trips_gets_its_share_all_the_same() {
+    let host = node(OVERLOAD);
+    for _ in 0..100 {
+        host.spend_on(Chore::Backfill, 512, MS / 25).await;
+        sleep(SPELL).await;
+    }
+    let share = spent(&host, Chore::Backfill).div_duration_f64(100 * SPELL);
+    assert!((0.9..1.1).contains(&(share / LEAST_SHARE)), "{share}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn another_nodes_queue_slows_only_work_that_falls_on_it() {
     let host = node(None);
     host.hear_queueing(OVERLOAD);

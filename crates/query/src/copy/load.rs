@@ -143,8 +143,8 @@ impl Loader {
             self.sharded = self.target.table.uniques.is_empty();
         }
         let membership = Arc::clone(&self.engine.cluster().membership());
-        let (shard_key, stride) =
-            (self.target.table.key[0], self.engine.host().stride(Chore::Load));
+        let shard_key = self.target.table.key[0];
+        let mut stride = self.engine.host().stride(Chore::Load);
         for (line, row) in rows {
             let shard = self.sharded.then(|| membership.shard_of(key::shard_hash(&row[shard_key])));
             let (batch, bytes) = (self.open.entry(shard).or_default(), row_size(&row));
@@ -157,6 +157,7 @@ impl Loader {
             let is_a_stride = stride.is_some_and(|it| self.is_large && batch.cost() >= it);
             if batch.bytes >= BATCH_BYTES || is_a_stride {
                 self.send(shard, context).await?;
+                stride = self.engine.host().stride(Chore::Load);
             } else if self.buffered >= BUFFERED_BYTES {
                 let fullest = self.open.iter().max_by_key(|(_, batch)| batch.bytes);
                 self.send(fullest.and_then(|(shard, _)| *shard), context).await?;

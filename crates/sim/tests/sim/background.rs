@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
+use tributary_host::memory::Conditions;
 use tributary_host::{Bug, Traffic};
 use tributary_sim::Layout;
 
@@ -65,6 +66,18 @@ async fn a_load_gives_way_to_one_nodes_backlog_only_while_another_has_clients() 
         let (_, took) = load(&stage, round * ROWS..(round + 1) * ROWS).await;
         assert_eq!(took > 2 * SECOND, queueing.is_some(), "{took:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn work_that_goes_one_step_at_a_time_gets_its_least_share_across_a_slow_network() {
+    let stage = Stage::with(Layout { shards: 1, ..Layout::default() }).await;
+    let delay = Duration::from_millis(10);
+    stage.fleet.network.set_conditions(Conditions { delay, ..Conditions::default() });
+    set_queueing(&stage, 0, LONG_QUEUE).await;
+    let (said, took) = load(&stage, 0..ROWS).await;
+    assert!(said.contains(&format!("COPY {ROWS}")) && took < 4 * SECOND, "{took:?}: {said}");
+    let building = stage.run("CREATE UNIQUE INDEX ON users (name)");
+    timeout(7 * SECOND, building).await.expect("it has 2,500 rows a second");
 }
 
 #[tokio::test(start_paused = true)]
