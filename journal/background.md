@@ -59,3 +59,33 @@ A load at its least share still takes a quiet node's p99 from 0.5 ms to 5, becau
 *Wrong guess:* that requests should simply outrank applying. With shorter turns the mean queue did fall in most runs, but a read whose answer has just changed waits for the write, so starving the applier came back to readers.
 Smaller steps changed nothing. We take it that the lumps are the indexes' batches, which gather for 200 ms whatever the step.
 
+## A share that could not be spent
+
+A unique index over 8,000 rows did not end in ten seconds beside clients, and a test of faults caught it. At the least share its steps were of 50 rows, and each waited for a whole write across shards.
+So a job that goes one step at a time got far less than its share. Unused budget is now saved up for 250 ms, and a step may be as large as the savings.
+
+## What came of it
+
+Three nodes at half of their peak, about 23,500 requests a second, one run each. The new build had a least share of a twentieth, and neither the backlog nor the savings.
+
+| | reads' p99 before, ms | meanwhile | worst second | writes' p50 meanwhile, ms |
+| --- | --- | --- | --- | --- |
+| `COPY` of 400,000 votes: `8c35c5ac` | 6 | 1,102 | 1,102 | 253 |
+| with the budget | 19 | **8.6** | 13 | 16 |
+| `CREATE CACHE` on all votes: `8c35c5ac` | 9 | 38 | 63 | 22 |
+| with the budget | 5 | **9.4** | 19 | 16 |
+| a node back with an empty disk: `8c35c5ac` | 7 | 8.6 | 24 | 16 |
+| with the budget | 7 | 126; 4.3 and 5.1 in two runs at 18,000 without polling | 164; 20, 24 | 17 |
+
+- **The price is time.** Beside that load a `COPY` does about 5,000 rows a second, where it did 15,000. The crowded machine alone made requests queue for 0.3 to 0.5 ms, so most runs stayed near the least share. A noisy neighbour will do the same.
+- **Rebuilds gained nothing that shows,** and the run with 126 ms was not explained. It was two seconds in which the clients fell behind.
+- **A cold start is as it was.** With either build the p99 was under 35 ms from the fourth second on, but for one second at `8c35c5ac`.
+- **Without clients, loading is no slower.** The benchmark's load at scale 0.001 took 10.3, 9.3 and 9.5 s before, and 8.7, 8.8 and 8.7 after, in turn. A backfill then keeps two steps in flight.
+- On five nodes at half of their peak, the reads within 100 ms during a `COPY` went from 3% to 100% on a quiet machine. With the five on three crowded cores it was 98%, because of one spell of four seconds that a second run did not repeat.
+
+## What is left
+
+- Measure the backlog's weights on nodes of four cores, and behind cache nodes. On one-core nodes it stayed under the clients' own queue, so it changed nothing there.
+- A row's cost is reckoned without regard to its table's caches. A vote took about 90 µs where 20 are reckoned, so the least share is really more than a tenth. A costly expression would be further off.
+- One node of forty that queues, and is not judged slow, holds every load at its least share.
+- Copies from a PostgreSQL spend no budget, and nor does a `COPY` in a transaction.

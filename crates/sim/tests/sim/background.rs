@@ -107,6 +107,6 @@ async fn caches_and_constraints_are_built_at_the_pace_that_readers_allow() {
             stage.expect("SELECT id FROM users WHERE name = 'user 7777'", "7777").await;
             stage.run(undo).await;
         }
-        assert!(times[0] > times[1] + SECOND / 3, "{change}: {times:?}");
+        assert!(times[0] > (5 * times[1]).max(SECOND / 5), "{change}: {times:?}");
     }
 }
