@@ -65,7 +65,7 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 
 - [Values](values.md), [the front end](sql-front-end.md), [uncached reads](uncached-reads.md)
 - [JSON of rows, totals, enums and addresses, without new operators](app-reads.md)
-- [DDL that commits with its transaction](migrations.md), and [thousands of tables and caches](many-tables.md)
+- [DDL that commits with its transaction](migrations.md), [thousands of tables and caches](many-tables.md), and [what those that nobody reads should cost](unread-caches.md)
 - [How the catalog is stored](catalog-encoding.md)
 - [The wire protocol](wire-protocol.md), [looking like PostgreSQL to tools](system-catalogs.md), and [printing a definition](printed-definitions.md)
 
