@@ -23,6 +23,7 @@ All but the last were only reasoned.
 ## The design
 
 - **The gateway divides a write by shard hash** (`shard/src/client/rounds.rs`). Ops of different hashes never see each other, which is what lets a write span shards at all. Each round gives a node about 2,048 rows.
+  A write of up to 4,096 rows stays whole, and so does one of up to 32,768 where no node has other clients.
 - **An id tells its round and how many there are.** One bit, above every node's id, says that it has rounds. No stored type has changed.
 - **The sequencer commits a write's rounds in one epoch, or none** (`epoch/src/sequencer/transactions.rs`), and joins their rosters, so that a key is looked for once. A rebuild gives them one fate.
 - **A round locks only its own tables,** and those that some source reads together with one. Which they are is a small key beside the pending prepare.
@@ -41,16 +42,38 @@ As [before](change-log.md#measured), with one shard. Single runs.
 | --- | --- | --- | --- |
 | rounds, narrow locks and debts that can be read | 6 | 1,912 | 3.9 s |
 | and rests, one roster, and mirrors in slices | 2 | 18,025 | 3.6 s |
+| and rests for ingestion, two runs | 6, 3 | 17,366, 15,050 | 7.8 s, 4.4 s |
+
+Other programs took 20 to 40% of the nodes' cores, so the last two rows cannot be told apart.
+The bad seconds of reads all came when the write showed. In the two seconds after that, applying took 21% of the cores (outcomes, then ingestion), maintenance's pulls 10%, and mirrors 5%, beside a load that wants 45%.
+
+On a quiet machine, `98d535a8` against `8c35c5ac` had no bad second against 17 on three nodes, and 2 against 11 on five. The aim was at most one.
+
+On an idle cluster, against `8c35c5ac`, with rounds for every write of over 4,096 rows:
+
+| | seconds | CPU seconds |
+| --- | --- | --- |
+| insert 10,000 rows | 0.11 against 0.09 | 0.4 against 0.3 |
+| insert 100,000 | 0.78 against 0.76 | 2.6 against 2.1 |
+| update 110,000 | 1.26 against 1.34 | 3.8 against 3.2 |
+| `COPY` 200,000 in batches, with a `UNIQUE` column | 2.51 against 1.72 | 6.9 against 4.3 |
+
+The last is why smaller writes now stay whole when nobody else is there.
 
 ## What went wrong
 
 - **Rounds alone made it worse:** six bad seconds. The applying thread never rested, so the followers fell behind, and all their fills and pulls went to the leader.
 - **A round was forgotten with its locks held.** The test of faults found it at once. A transaction that was held across a restart may commit after its deadline, so it was neither late nor, lacking its other rounds, ready.
 - The first time limit allowed for the rows, and not for a tick and a sync in each round.
+- A row lock was granted only once the outcome of its round was proposed, which could be seconds after the write had shown. The leader now counts a round as decided at once.
 - A second large write was refused by each round of the first that was committed and not yet stored, and began again every time. Anyone may wait for a transaction that is decided.
 
 ## What is left
 
+- **Maintenance pulls whole keys** when the write shows: see [the change log](change-log.md#what-is-left). That is the next thing to remove.
+- **Not tried:** rounds of 1,024 rows, and rests four times as long for outcomes that nobody waits for. Outcomes were three fifths of the applying just after the write showed.
+- **Not measured:** more than 50,000 rows beside load, a large `DELETE` or `INSERT`, and one key's rows. Tests in simulated time show only that those are right.
+- There is no planted bug for rounds, and the history check makes no write large enough to have them. A quarter of the cramped seeds of the simulator divide small ones.
 - **Rows of one shard hash are still one entry.** Their sources depend on each other, so a later round would have to see the earlier ones.
 - **The limit of 96 MiB is the gateway's memory now, and no longer a log entry's.** It has not been raised, so 250,000 of Quillhouse's threads are still refused. Writes of millions of rows need the gateway to make its rounds as it reads, and more than 256 of them.
 - Ordinary transactions could lock only their own tables too. That changes what old entries do, so it needs new rules.

@@ -57,9 +57,10 @@ pub struct Naming {
     /// A table of at most so many bytes on a shard, usually a few thousand narrow rows, is emptied
     /// row by row, so that its changes are told. And they must agree on this.
     pub small_table: usize,
-    /// A write is made in [rounds](crate::TransactionId) that each give a node about this many narrow rows to
-    /// apply, if it has more than two such.
+    /// A large write is made in [rounds](crate::TransactionId) that each give a node about this many narrow rows.
     pub round: usize,
+    /// One that gives no node more than this is made whole: beside other clients, and where there are none.
+    pub whole: (usize, usize),
 }
 
 impl Default for Naming {
@@ -71,7 +72,15 @@ impl Default for Naming {
             wiped: 32 << 20,
             small_table: 512 << 10,
             round: 2048,
+            whole: (4096, 32 << 10),
         }
+    }
+}
+
+impl Naming {
+    /// The same, but a write goes in rounds of so many rows as soon as it has more than two of them.
+    pub fn in_rounds_of(self, round: usize) -> Naming {
+        Naming { round, whole: (2 * round, 2 * round), ..self }
     }
 }
 

@@ -127,7 +127,7 @@ impl Scenario {
             [(1024, 1 << 20), (0, 1 << 20), (1, 1 << 20), (2, 64), (1, 3)][seed as usize % 5];
         config.cluster.epochs.naming = Naming { noticed, listed, ..Naming::default() };
         if seed % 4 == 3 {
-            config.cluster.epochs.naming.round = 1;
+            config.cluster.epochs.naming = config.cluster.epochs.naming.in_rounds_of(1);
         }
         config.thresholds.pull_patience = Duration::from_millis([0, 2, 40][seed as usize % 3]);
         if seed.is_multiple_of(7) {

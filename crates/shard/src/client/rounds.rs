@@ -9,34 +9,39 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tributary_epoch::{Membership, NodeId, ShardId, TransactionId};
-use tributary_host::Host;
+use tributary_epoch::{Membership, Naming, NodeId, ShardId, TransactionId};
+use tributary_host::{Chore, Host};
 
 use crate::messages::encoded_size;
 use crate::{Op, Verb};
 
 /// An op counts as one more row for each so many of its bytes.
 const ROW_BYTES: usize = 1024;
-/// A write with fewer ops than a round's rows divided by this is not even weighed.
+/// A write with so few ops that they would have to count as more rows than this each is not even weighed.
 const WIDEST: usize = 64;
 
+/// Whether any node has clients that a large write could hold up.
+fn has_others(host: &Host) -> bool {
+    host.stride(Chore::Load).is_some()
+}
+
 /// How long to leave the replicas alone after they `took` so long over a round. Beside other clients a large write has
-/// half of the time, so that they get the CPU and no follower falls behind. It holds locks, so it never has less.
+/// half of the time, so that they get the CPU and no follower falls behind. It holds locks, so it does not go by the
+/// node's budget, which could give it less.
 pub(crate) fn rest_after(host: &Host, took: Duration) -> Duration {
-    let has_others = host.traffic().reads > 0.0 || host.tick().is_some();
-    if has_others { took } else { Duration::ZERO }
+    if has_others(host) { took } else { Duration::ZERO }
 }
 
 /// The round of each op, which has these shard `hashes`. `None` if the write is better made whole.
 pub(super) fn divide(
-    membership: &Membership,
+    (host, membership): (&Host, &Membership),
     ops: &[Op],
     hashes: &[Option<u32>],
-    round_rows: usize,
+    Naming { round: round_rows, whole, .. }: Naming,
 ) -> Option<Vec<usize>> {
     // A load paces itself, and nobody writes beside the holder of a lease.
     let needs_none = |op: &Op| op.loading || matches!(op.verb, Verb::Put { .. });
-    if ops.len() < round_rows / WIDEST || ops.iter().any(needs_none) {
+    if ops.len() < whole.0 / WIDEST || ops.iter().any(needs_none) {
         return None;
     }
     let weighed =
@@ -51,10 +56,11 @@ pub(super) fn divide(
         let replicas = membership.shard(*shard).into_iter().flat_map(|it| &it.replication.replicas);
         replicas.for_each(|node| *nodes.entry(*node).or_default() += rows);
     }
-    let wanted = nodes.into_values().max()?.div_ceil(round_rows).min(TransactionId::MOST_ROUNDS);
-    if wanted <= 2 {
+    let rows = nodes.into_values().max()?;
+    if rows <= whole.0 || rows <= whole.1 && !has_others(host) {
         return None;
     }
+    let wanted = rows.div_ceil(round_rows).min(TransactionId::MOST_ROUNDS);
 
     // Each round has a run of each shard's hashes, which lie together in the store.
     let mut order =

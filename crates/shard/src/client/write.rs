@@ -233,9 +233,10 @@ impl Writer {
         let first = hashes.first().map(|hash| membership.shard_of(hash.unwrap_or(0)));
         let first = first.or(passes.first().map(|(shard, _)| *shard)).ok_or(LOST)?;
         let on_first = |hash: &Option<u32>| hash.is_some_and(|h| membership.shard_of(h) == first);
-        let round_rows = self.leaders.cluster.naming().round;
-        let rounds =
-            (!sequenced).then(|| rounds::divide(&membership, &ops, &hashes, round_rows)).flatten();
+        let (host, naming) = (&self.leaders.host, self.leaders.cluster.naming());
+        let rounds = (!sequenced)
+            .then(|| rounds::divide((host, &membership), &ops, &hashes, naming))
+            .flatten();
         let sequenced =
             sequenced || rounds.is_some() || passes.iter().any(|(shard, _)| *shard != first);
         if !sequenced && (membership.shards().len() == 1 || hashes.iter().all(on_first)) {

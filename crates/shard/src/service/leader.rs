@@ -75,7 +75,7 @@ pub(super) struct Leader<'a> {
     queue: Queue,
     rewrites: Rewrites,
     locking: Locking<'a>,
-    /// The prepares whose outcomes are proposed, and not yet known to be applied.
+    /// The prepares whose outcomes are proposed or put off, and not yet known to be applied.
     resolving: BTreeSet<Position>,
     rounds: Rounds,
     /// The newest catalog that is logged or proposed.
@@ -302,7 +302,9 @@ impl<'a> Leader<'a> {
             Purpose::Resolve(prepares) => {
                 prepares.iter().for_each(|prepare| _ = self.resolving.remove(prepare));
                 self.queue.prune(&self.context.reader.status());
-                self.rounds.note_reply(&prepares, &self.context.host);
+                if self.rounds.note_reply(&prepares, &self.context.host) && reply.is_ok() {
+                    self.resolve();
+                }
             }
             Purpose::Catalog(version) => {
                 let logged = self.context.reader.status().catalog.clone();
@@ -338,7 +340,8 @@ impl<'a> Leader<'a> {
             self.locking.tell(Input::Faltered);
         }
         let (reader, resolving) = (&self.context.reader, &self.resolving);
-        let held = |it| !resolving.contains(&it) && reader.status().pending.contains_key(&it);
+        let is_proposed = |it| resolving.contains(&it) && !self.rounds.is_put_off(it);
+        let held = |it| !is_proposed(it) && reader.status().pending.contains_key(&it);
         self.locking.tell(Input::Replied(match reply {
             Ok(Applied::Written { position, .. } | Applied::Voted { position, .. }) => {
                 Some(position)
@@ -380,19 +383,23 @@ impl<'a> Leader<'a> {
         outcomes.retain(|it| {
             let is_owed =
                 status.pending.contains_key(&it.prepare) || it.prepare <= status.lost_through;
-            is_owed && !self.resolving.contains(&it.prepare)
+            is_owed && self.resolving.insert(it.prepare)
         });
-        let later = self.rounds.put_off(&mut outcomes, |it| self.queue.waits_for(it));
-        later.iter().for_each(|it| self.queue.note_decided(it.transaction));
-        outcomes.retain(|it| self.resolving.insert(it.prepare));
-        if outcomes.is_empty() {
-            return;
-        }
         for unresolved in &outcomes {
             self.rewrites.resolve(unresolved);
             if let Outcome::Committed(epoch) = unresolved.outcome {
                 self.locking.tell(Input::Committed(epoch));
             }
+        }
+        let catalog = self.catalog.version;
+        for later in outcomes.extract_if(.., |it| self.rounds.put_off(it, catalog)) {
+            self.queue.note_decided(later.transaction);
+        }
+        // A split waits for all prepares, and a new source for the earlier ones.
+        let are_awaited = self.order.is_some() || !status.unready.is_empty();
+        outcomes.extend(self.rounds.next(catalog, |it| are_awaited || self.queue.waits_for(it)));
+        if outcomes.is_empty() {
+            return;
         }
         let prepares: Vec<_> = outcomes.iter().map(|outcome| outcome.prepare).collect();
         let released = self.queue.release(|holder| prepares.contains(&holder));

@@ -1,9 +1,11 @@
 //! When a leader logs the outcomes of a large write's [rounds](crate::client::rounds).
 //!
 //! Storing one takes about as long as preparing it did, and readers do without it meanwhile. So they go one at a
-//! time, with other writes between them.
+//! time, with other writes between them, and leave the cores to the indexes and results that are taking the write.
 //!
-//! Invariant: the next is due after a bounded rest, and at once if somebody waits for its locks.
+//! Invariant: the next is due after a bounded rest, and at once if somebody waits for it.
+
+use std::collections::VecDeque;
 
 use tokio::time::Instant;
 use tributary_epoch::{Outcome, Position, Unresolved};
@@ -13,45 +15,59 @@ use crate::client::rounds::rest_after;
 
 #[derive(Default)]
 pub(super) struct Rounds {
+    /// Committed, and yet to be proposed.
+    put_off: VecDeque<Unresolved>,
+    /// The shard's catalog when the first of those was put off. Whoever changes it may be waiting for them.
+    catalog: u64,
     /// The one whose outcome is proposed, and since when.
     proposed: Option<(Position, Instant)>,
     /// When the rest after the last one ends.
     rested: Option<Instant>,
-    /// Whether some have been put off.
-    are_left: bool,
 }
 
 impl Rounds {
-    /// Takes out of `outcomes` those that have to wait, and returns them.
-    pub fn put_off(
+    /// Keeps an outcome for later, and says so, if it is one that takes long to store.
+    pub fn put_off(&mut self, it: &Unresolved, catalog: u64) -> bool {
+        let is_long = it.transaction.is_round() && it.outcome != Outcome::Aborted;
+        if self.put_off.is_empty() {
+            self.catalog = catalog;
+        }
+        self.put_off.extend(is_long.then_some(*it));
+        is_long
+    }
+
+    pub fn is_put_off(&self, prepare: Position) -> bool {
+        self.put_off.iter().any(|it| it.prepare == prepare)
+    }
+
+    /// The one to propose now, if any.
+    pub fn next(
         &mut self,
-        outcomes: &mut Vec<Unresolved>,
+        catalog: u64,
         is_awaited: impl Fn(Position) -> bool,
-    ) -> Vec<Unresolved> {
-        let is_long =
-            |it: &mut Unresolved| it.transaction.is_round() && it.outcome != Outcome::Aborted;
-        let mut later = Vec::from_iter(outcomes.extract_if(.., is_long));
-        if self.proposed.is_none() && !later.is_empty() {
-            let now = Instant::now();
-            let awaited = later.iter().position(|it| is_awaited(it.prepare));
-            if let Some(next) = awaited.or(self.rested.is_none_or(|it| it <= now).then_some(0)) {
-                self.proposed = Some((later[next].prepare, now));
-                outcomes.push(later.remove(next));
-            }
+    ) -> Option<Unresolved> {
+        if self.proposed.is_some() || self.put_off.is_empty() {
+            return None;
         }
-        self.are_left = !later.is_empty();
-        later
+        let (now, awaited) =
+            (Instant::now(), self.put_off.iter().position(|it| is_awaited(it.prepare)));
+        let is_due = catalog != self.catalog || self.rested.is_none_or(|it| it <= now);
+        let next = self.put_off.remove(awaited.or(is_due.then_some(0))?)?;
+        self.proposed = Some((next.prepare, now));
+        Some(next)
     }
 
-    /// The entry with the outcomes of these prepares has been applied, or has failed.
-    pub fn note_reply(&mut self, prepares: &[Position], host: &Host) {
-        if let Some((_, since)) = self.proposed.take_if(|(it, _)| prepares.contains(it)) {
-            self.rested = Some(Instant::now() + rest_after(host, since.elapsed()));
-        }
+    /// The entry with the outcomes of these prepares has been applied, or has failed. Says whether one was a round's.
+    pub fn note_reply(&mut self, prepares: &[Position], host: &Host) -> bool {
+        let Some((_, since)) = self.proposed.take_if(|(it, _)| prepares.contains(it)) else {
+            return false;
+        };
+        self.rested = Some(Instant::now() + rest_after(host, since.elapsed()));
+        true
     }
 
-    /// When to look at the outcomes again, unless there is news first.
+    /// When to ask for the [next](Self::next), unless somebody comes to wait for one first.
     pub fn due(&self) -> Option<Instant> {
-        self.rested.filter(|_| self.are_left && self.proposed.is_none())
+        self.rested.filter(|_| !self.put_off.is_empty() && self.proposed.is_none())
     }
 }

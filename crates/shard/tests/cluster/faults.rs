@@ -210,7 +210,8 @@ impl World {
         let mut setup = Setup { seed, nodes, shards, replicas, ..Setup::default() };
         if in_rounds {
             // A transfer within one shard then has a round for each of its accounts.
-            (setup.shards, setup.config.epochs.naming.round) = (1 + shards % 2, 1);
+            setup.shards = 1 + shards % 2;
+            setup.config.epochs.naming = setup.config.epochs.naming.in_rounds_of(1);
         }
         if rng.random() {
             // So that a replica that falls behind needs a snapshot.

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use tributary_epoch::Epoch;
+use tributary_epoch::{Epoch, ShardId};
+use tributary_host::Traffic;
 use tributary_host::memory::Conditions;
 use tributary_schema::SourceKind;
 use tributary_shard::testing::{Setup, TestCluster, TestNode};
-use tributary_shard::{KeyRange, OnDuplicate, ReadClass, Verb, WriteError};
+use tributary_shard::{Commit, KeyRange, OnDuplicate, ReadClass, Verb, Want, WriteError};
 use tributary_value::{Expr, Row, Value, row};
 
 use crate::bank::*;
@@ -41,9 +42,8 @@ async fn richest_by_scan(node: &TestNode, epoch: Epoch) -> Vec<Row> {
 #[tokio::test(start_paused = true)]
 async fn a_page_is_exact_on_both_sides_of_a_large_write_and_reads_little_of_it() {
     let kinds = [SourceKind::Index, SourceKind::Scattered];
-    let mut setup = Setup::default();
-    setup.config.epochs.naming.round = usize::MAX;
-    let (cluster, bank) = Bank::open(setup, ACCOUNT_COUNT, kinds.map(ranking).into()).await;
+    let (cluster, bank) =
+        Bank::open(Setup::default(), ACCOUNT_COUNT, kinds.map(ranking).into()).await;
     let (node, all) = (cluster.node(1).await, 0..ACCOUNT_COUNT);
     let close = |id| bank.op(ACCOUNTS, Verb::Delete { key: ints(&[id]), filter: None });
     let open = |id| [bank.open_account(id), bank.deposit(id, 50)];
@@ -82,8 +82,9 @@ async fn one_shard(
     accounts: i64,
     sources: Vec<tributary_schema::Definition>,
 ) -> (TestCluster, Bank) {
-    let (cluster, bank) =
-        Bank::open(Setup { shards: 1, ..Setup::default() }, accounts, sources).await;
+    let mut setup = Setup { shards: 1, ..Setup::default() };
+    setup.config.epochs.naming = setup.config.epochs.naming.in_rounds_of(2048);
+    let (cluster, bank) = Bank::open(setup, accounts, sources).await;
     cluster
         .network
         .set_conditions(Conditions { delay: Duration::from_millis(1), ..Conditions::default() });
@@ -173,4 +174,44 @@ async fn an_index_is_exact_all_the_while_that_it_takes_a_large_write_in_steps() 
     // Only while the index is owed a part of the write do both epochs need a pull.
     assert!(pulls.chunks(2).filter(|both| *both == [true, true]).count() > 2, "{pulls:?}");
     assert_eq!(pulls.last(), Some(&false));
+}
+
+/// As if every node had other clients.
+async fn crowd(cluster: &TestCluster) {
+    for node in 0..3 {
+        let traffic = Traffic { queueing: Some(Duration::ZERO), ..Traffic::default() };
+        cluster.node(node).await.host.set_traffic(traffic);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_of_some_thousand_rows_is_divided_only_beside_other_clients() {
+    let (cluster, bank) =
+        Bank::open(Setup { shards: 1, ..Setup::default() }, ACCOUNT_COUNT, Vec::new()).await;
+    let (node, ops) =
+        (cluster.node(1).await, || (0..ACCOUNT_COUNT).map(|id| bank.deposit(id, 1)).collect());
+    assert!(matches!(bank.write(&node, ops()).await.commit, Some(Commit::Logged { .. })));
+    crowd(&cluster).await;
+    assert!(matches!(bank.write(&node, ops()).await.commit, Some(Commit::Sequenced(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_row_of_a_round_that_is_yet_to_be_stored_is_locked_and_written_at_once() {
+    let (cluster, bank) = one_shard(4 * ACCOUNT_COUNT, Vec::new()).await;
+    let (node, all) = (cluster.node(1).await, 0..4 * ACCOUNT_COUNT);
+    crowd(&cluster).await;
+    bank.commit(&node, all.clone().map(|id| bank.deposit(id, 1)).collect()).await;
+    let unstored =
+        || node.cluster.moment(ShardId(1), node.cluster.newest()).unwrap().committed.len();
+    let last = all.max_by_key(|id| tributary_value::key::shard_hash(&Value::Int(*id))).unwrap();
+    let (ops, locker) = (vec![bank.deposit(last, 1)], node.shards.locker());
+    let deadline = Instant::now() + TIMEOUT;
+    locker.lock(&Want::of_ops(&bank.catalog, &ops)).await.unwrap();
+    let written = locker.write(&bank.catalog, ops, None, deadline).await.unwrap();
+    let epoch = node.shards.visible(written.commit.unwrap()).await;
+    assert!(unstored() > 12, "it waited for the rounds before its own");
+    let rows = scan(&node, ACCOUNTS, epoch).await.unwrap();
+    assert_eq!(int(&rows[last as usize][2]), OPENING_BALANCE + 2);
+    sleep(TIMEOUT).await;
+    assert_eq!(unstored(), 0);
 }
