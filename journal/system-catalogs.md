@@ -42,3 +42,12 @@ now [deletes a range of keys](bounded-entries.md).
 **Checked.** 7,500 random expressions around changes of daylight saving, in five zones, gave
 PostgreSQL's answer or `0A000` (711). Trying Django's query API by hand found that `Now()` needs
 `statement_timestamp()`, and that `iterator()`, which its forms use, needs cursors.
+
+## One table among thousands
+
+Asking for one table's columns took seconds among 2,000 tables. Each read made the whole relation, and each column searched all sequences for its identity.
+A column now finds its sequence through its default. And a read is told the oids or names that its condition or its join wants (`system/src/subjects.rs`), and describes only those relations.
+One table's columns now take under a millisecond among 2,000 tables, as among 100.
+An oid leads straight to its table. A name is still found by a scan, which compares strings and makes nothing.
+
+Up to 64 tables, relations are read whole as before, so that tools' small queries keep their plans and the order of their rows. `pg_depend` is always made whole.

@@ -2,6 +2,8 @@
 
 #[path = "sessions/bypasses.rs"]
 mod bypasses;
+#[path = "sessions/catalogs.rs"]
+mod catalogs;
 mod common;
 #[path = "sessions/crowds.rs"]
 mod crowds;

@@ -104,7 +104,8 @@ pub struct SessionState {
 /// All that an evaluation may ask, other than tables.
 pub(crate) trait World: Sync {
     fn call(&self, call: AmbientCall, args: &[Value]) -> SqlResult<Value>;
-    fn relation(&self, name: &str) -> SqlResult<Vec<Row>>;
+    /// See [`tributary_system::rows`].
+    fn relation(&self, name: &str, subjects: Option<&[Value]>) -> SqlResult<Vec<Row>>;
 
     fn locking(&self) -> Option<&Locking<'_>> {
         None
@@ -383,7 +384,7 @@ impl World for Ambience<'_> {
         self.provide(draws, times as u64).boxed()
     }
 
-    fn relation(&self, name: &str) -> SqlResult<Vec<Row>> {
+    fn relation(&self, name: &str, subjects: Option<&[Value]>) -> SqlResult<Vec<Row>> {
         if let Some(sequence) = name.strip_prefix(SEQUENCE_PREFIX) {
             return Ok(vec![self.sequence_row(sequence)?]);
         }
@@ -391,7 +392,7 @@ impl World for Ambience<'_> {
         match cluster {
             Some(rows) => Ok(rows),
             None if name == "pg_catalog.pg_settings" => Ok(self.environment.settings()),
-            None => tributary_system::rows(name, &self.shown_catalog()?),
+            None => tributary_system::rows(name, subjects, &self.shown_catalog()?),
         }
     }
 }

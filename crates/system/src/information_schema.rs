@@ -7,7 +7,8 @@ use tributary_value::Type;
 use crate::enums;
 use crate::functions::{or_why_not, view_definition};
 use crate::objects::{
-    Attribute, Constraint, Kind, PUBLIC, Relation, SCHEMAS, action, column_number, key_on,
+    Attribute, Constraint, Kind, PUBLIC, Relation, SCHEMAS, action, column_number, identity_of,
+    key_on,
 };
 use crate::record::{Record, record};
 use crate::{DATABASE, USER};
@@ -49,7 +50,7 @@ fn sequence(sequence: &Sequence, catalog: &Viewpoint) -> Record {
 fn identity(kind: &Kind, number: i64, catalog: &Viewpoint) -> Option<Record> {
     let Kind::Table(table, _) = kind else { return None };
     let (column, _) = table.visible_columns().find(|it| column_number(table, it.0) == number)?;
-    let sequence = catalog.sequence_of(table.id, column)?;
+    let sequence = identity_of(table, column, catalog)?;
     let range = catalog.sequence_range(sequence);
     Some(record! {
         identity_start: sequence.first.to_string(), identity_increment: sequence.increment.to_string(),

@@ -12,24 +12,30 @@ mod objects;
 mod pg_catalog;
 mod privileges;
 mod record;
+mod subjects;
 #[cfg(test)]
 mod tests;
 
 pub use functions::call;
+pub use subjects::columns as subject_columns;
 use tributary_schema::SYSTEM_RELATIONS;
 pub use tributary_sql::{Viewpoint, without_unfinished};
-use tributary_value::{Row, SqlError, SqlResult};
+use tributary_value::{Row, SqlError, SqlResult, Value};
 
 pub const USER: &str = tributary_schema::BUILT_IN_ROLE;
 pub const DATABASE: &str = tributary_schema::DATABASE;
 
-/// The rows of a relation of `pg_catalog` or `information_schema`, by its qualified name.
-pub fn rows(name: &str, catalog: &Viewpoint) -> SqlResult<Vec<Row>> {
+/// The rows of a relation of `pg_catalog` or `information_schema`, by its qualified name. With `subjects`, it may
+/// leave out those that have none of them in any of its [`subject_columns`].
+pub fn rows(name: &str, subjects: Option<&[Value]>, catalog: &Viewpoint) -> SqlResult<Vec<Row>> {
     let relation = SYSTEM_RELATIONS.iter().find(|relation| relation.name == name);
     let (Some(relation), Some((schema, name))) = (relation, name.split_once('.')) else {
         return Err(SqlError::unsupported(name));
     };
-    let relations = objects::relations(catalog)?;
+    let relations = match subjects {
+        Some(subjects) => subjects::relations(subjects, catalog)?,
+        None => objects::relations(catalog)?,
+    };
     let records = match schema {
         "pg_catalog" => pg_catalog::records(name, &relations, catalog),
         _ => information_schema::records(name, &relations, catalog),

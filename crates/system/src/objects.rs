@@ -117,9 +117,19 @@ fn sequence(sequence: &Sequence) -> Relation<'_> {
 }
 
 pub fn relations<'a>(catalog: &'a Viewpoint) -> SqlResult<Vec<Relation<'a>>> {
-    let mut all: Vec<_> = system_relations().chain(views(catalog)).collect();
-    all.extend(catalog.sequences.values().map(|known| sequence(known)));
-    for table in catalog.tables.values().filter(|table| !table.hidden) {
+    some_relations(catalog, |_| true, |_| true)
+}
+
+/// The `tables` that are wanted, with their indexes, and the other relations whose `names` are.
+pub fn some_relations<'a>(
+    catalog: &'a Viewpoint,
+    names: impl Fn(&str) -> bool,
+    tables: impl Fn(&Table) -> bool,
+) -> SqlResult<Vec<Relation<'a>>> {
+    let sequences = catalog.sequences.values().map(|known| sequence(known));
+    let others = system_relations().chain(views(catalog)).chain(sequences);
+    let mut all = Vec::from_iter(others.filter(|it| names(it.name)));
+    for table in catalog.tables.values().filter(|table| !table.hidden && tables(table)) {
         all.extend(table_and_indexes(table, catalog)?);
     }
     Ok(all)
@@ -377,6 +387,17 @@ pub fn sequences_of(default: &Expr) -> Vec<SequenceId> {
     ids
 }
 
+/// The sequence of an identity column, which is found by way of its default and not among all the sequences.
+pub fn identity_of<'a>(
+    table: &Table,
+    column: usize,
+    catalog: &'a Viewpoint,
+) -> Option<&'a Sequence> {
+    let id = *sequences_of(table.columns[column].default.as_ref()?).first()?;
+    let is_its_own = |it: &&Sequence| it.identity.is_some() && it.owner == Some((table.id, column));
+    catalog.sequences.get(&id).map(|it| &**it).filter(is_its_own)
+}
+
 fn default_text(table: &Table, column: usize, catalog: &Viewpoint) -> Option<String> {
     if let Some(default) = catalog.texts.defaults.get(&(table.id, column)) {
         return Some(or_why_not(catalog.default(&default.sql, table, column)));
@@ -406,8 +427,7 @@ impl Relation<'_> {
                             .unvalidated
                             .contains(&(table.id, schema::Constraint::NotNull(index))),
                     default: default_text(table, index, catalog),
-                    identity: catalog
-                        .sequence_of(table.id, index)
+                    identity: identity_of(table, index, catalog)
                         .and_then(|sequence| sequence.identity),
                 };
                 return table.visible_columns().map(attribute).collect();

@@ -89,8 +89,12 @@ fn a_view_with_thousands_of_literals_is_shown_within_what_an_expression_may_take
 fn a_view_depends_on_a_table_that_only_an_unused_with_query_reads() {
     let dependencies = |query: &str| {
         let script = format!("{TABLES}; CREATE SEQUENCE q; CREATE VIEW v AS {query}");
-        crate::rows("pg_catalog.pg_depend", &Viewpoint::of(&apply(Catalog::default(), &script)))
-            .unwrap()
+        crate::rows(
+            "pg_catalog.pg_depend",
+            None,
+            &Viewpoint::of(&apply(Catalog::default(), &script)),
+        )
+        .unwrap()
     };
     for query in [
         "TABLE u",
@@ -163,10 +167,40 @@ fn a_lost_text_fails_its_function_and_leaves_the_catalogs_readable() {
     let oid = crate::call(CatalogCall::Lookup(Named::Relation), &["v".into()], &seen).unwrap();
     let refusal = crate::call(CatalogCall::ViewDefinition, &[oid], &seen).unwrap_err();
     assert_eq!(refusal.state, SqlState::NOT_SUPPORTED);
-    let rows = crate::rows("pg_catalog.pg_views", &seen).unwrap();
+    let rows = crate::rows("pg_catalog.pg_views", None, &seen).unwrap();
     let texts = Vec::from_iter(rows.iter().map(|row| row.last().unwrap().as_str().unwrap()));
     assert!(
         texts[0].contains("create it again") && parse(&format!("SELECT {}", texts[0])).is_err()
     );
     assert_eq!(texts[1], " SELECT 2;");
+}
+
+#[test]
+fn the_rows_about_one_relation_are_found_without_the_others() {
+    let script = |n| {
+        format!(
+            "CREATE TABLE p{n} (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, a text UNIQUE, b int DEFAULT 3);
+            CREATE TABLE c{n} (id serial, p int REFERENCES p{n}, q int CHECK (q > 0), PRIMARY KEY (p, id), UNIQUE (id, p));
+            CREATE INDEX by_q{n} ON c{n} (q); CREATE UNIQUE INDEX by_b{n} ON p{n} (b);
+            CREATE VIEW v{n} AS SELECT q FROM c{n}; CREATE SEQUENCE s{n};"
+        )
+    };
+    let catalog = apply(Catalog::default(), &String::from_iter((0..8).map(script)));
+    let (catalog, mut searches) = (Viewpoint::of(&catalog), 0);
+    for name in tributary_schema::SYSTEM_RELATIONS.iter().map(|it| it.name) {
+        for column in crate::subject_columns(name) {
+            let all = crate::rows(name, None, &catalog).unwrap();
+            for subject in all.iter().map(|row| &row[column..=column]) {
+                let some = crate::rows(name, Some(subject), &catalog).unwrap();
+                assert!(some.len() <= all.len() / 4, "{name} about {subject:?}");
+                let is_about = |row: &&tributary_value::Row| row[column] == subject[0];
+                assert!(
+                    some.iter().filter(is_about).eq(all.iter().filter(is_about)),
+                    "{name} about {subject:?}"
+                );
+            }
+            searches += usize::from(!all.is_empty());
+        }
+    }
+    assert_eq!(searches, 14, "each subject is a column");
 }

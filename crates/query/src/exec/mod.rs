@@ -44,7 +44,7 @@ use crate::ambient::{Draws, World};
 use crate::budget::Budget;
 use crate::copy::Outlet;
 use crate::locks::Locking;
-use crate::plan::{IndexOrder, Plan, PlanNode, Planned, Recheck};
+use crate::plan::{IndexOrder, Part, Plan, PlanNode, Planned, Recheck};
 use crate::scalar::row_size;
 use crate::tables::{Batches, Tables};
 
@@ -312,11 +312,14 @@ impl<'a, 'e> Operator<'a, 'e> {
     fn run(self, plan: &'a Plan, probe: &[Row]) -> Batches<'a> {
         match &plan.node {
             PlanNode::Read(access) => self.read(access, probe).unwrap_or_else(failure),
-            PlanNode::System { name, width } => deferred(async move {
-                let mut rows = self.statement().world.relation(name)?;
-                rows.iter_mut().for_each(|row| row.truncate(*width));
-                Ok(rows)
-            }),
+            PlanNode::System { name, width, subjects } => {
+                let subjects = subjects.as_ref().and_then(|part| self.values_of(part, probe));
+                deferred(async move {
+                    let mut rows = self.statement().world.relation(name, subjects.as_deref())?;
+                    rows.iter_mut().for_each(|row| row.truncate(*width));
+                    Ok(rows)
+                })
+            }
             PlanNode::Values { rows } if self.execution.effects.goes_row_by_row() => {
                 let alone = move |row| self.gather([self.eval_all(row, &[])].into_iter());
                 let made = stream::iter(rows.iter().map(Vec::as_slice).map(alone));
@@ -397,6 +400,15 @@ impl<'a, 'e> Operator<'a, 'e> {
             self.statement().world.expect(&Draws::of(columns), rows.len()).await.map(|()| rows)
         };
         input.and_then(expect).boxed()
+    }
+
+    /// `None` if they cannot be evaluated. Whoever tests rows against them then says why.
+    fn values_of(self, part: &Part, probe: &[Row]) -> Option<Vec<Value>> {
+        Some(match part {
+            Part::One(expr) => vec![self.eval(expr, &[]).ok()?],
+            Part::AnyOf(expr) => self.eval(expr, &[]).ok()?.as_array()?.to_vec(),
+            Part::Probe(at) => probe.iter().map(|tuple| tuple[*at].clone()).collect(),
+        })
     }
 
     fn eval(self, expr: &Expr, row: &[Value]) -> SqlResult<Value> {

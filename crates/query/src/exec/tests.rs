@@ -68,7 +68,7 @@ impl World for Fickle {
         unreachable!("{call:?}")
     }
 
-    fn relation(&self, name: &str) -> SqlResult<Vec<Row>> {
+    fn relation(&self, name: &str, _: Option<&[Value]>) -> SqlResult<Vec<Row>> {
         unreachable!("{name}")
     }
 }

@@ -297,7 +297,7 @@ const UNBOUNDED: (Bound<Expr>, Bound<Expr>) = (Bound::Unbounded, Bound::Unbounde
 
 /// Values for the longest possible prefix of `columns`. At most one list, or else the probe, is
 /// used, so that the number of lookups is never a product.
-fn bind(columns: &[usize], demand: &Demand) -> Vec<Part> {
+pub(super) fn bind(columns: &[usize], demand: &Demand) -> Vec<Part> {
     let mut parts = Vec::new();
     for &column in columns {
         let listed = parts.iter().any(|part| matches!(part, Part::AnyOf(_)));

@@ -19,6 +19,7 @@ mod recheck;
 mod recursion;
 mod seed;
 mod shared;
+mod system;
 mod ties;
 mod window;
 
@@ -64,6 +65,8 @@ pub(crate) enum PlanNode {
         name: String,
         /// A stored view knows only the columns that the relation had when the view was made.
         width: usize,
+        /// The oids or names of the relations whose rows are wanted, unless that is all of them.
+        subjects: Option<Part>,
     },
     Values {
         rows: Vec<Vec<Expr>>,
@@ -355,7 +358,7 @@ impl Planner<'_> {
     fn operator(&mut self, rel: &Rel, mut demand: Demand) -> SqlResult<Plan> {
         planning::checkpoint();
         let leaf = match rel {
-            Rel::System { name, width } => PlanNode::System { name: name.clone(), width: *width },
+            Rel::System { name, width } => return Ok(self.system(name, *width, demand)),
             Rel::Values { rows, .. } => PlanNode::Values { rows: rows.clone() },
             Rel::Unnest { array } => PlanNode::Unnest { array: array.clone() },
             Rel::Working { .. } => {

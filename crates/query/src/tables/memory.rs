@@ -85,7 +85,7 @@ impl World for Sequences<'_> {
         nth_value(self.catalog, sequence, *drawn - 1).map(Value::Int)
     }
 
-    fn relation(&self, name: &str) -> SqlResult<Vec<Row>> {
+    fn relation(&self, name: &str, _: Option<&[Value]>) -> SqlResult<Vec<Row>> {
         Err(SqlError::unsupported(format_args!("{name} without a node")))
     }
 }
