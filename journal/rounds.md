@@ -24,7 +24,7 @@ All but the last were only reasoned.
 
 - **The gateway divides a write by shard hash** (`shard/src/client/rounds.rs`). Ops of different hashes never see each other, which is what lets a write span shards at all. Each round gives a node about 2,048 rows.
   A write of up to 4,096 rows stays whole, and so does one of up to 32,768 where no node has other clients.
-- **An id tells its round and how many there are.** One bit, above every node's id, says that it has rounds. No stored type has changed.
+- **An id tells its round and how many there are.** One bit, above every node's id, says that it has rounds. No stored type has changed. The directory's format is still raised to 10, since an earlier release would decide pending rounds one by one.
 - **The sequencer commits a write's rounds in one epoch, or none** (`epoch/src/sequencer/transactions.rs`), and joins their rosters, so that a key is looked for once. A rebuild gives them one fate.
 - **A round locks only its own tables,** and those that some source reads together with one. Which they are is a small key beside the pending prepare.
 - **Outcomes are stored one at a time,** first those that somebody waits for. Readers add the others as they add any committed prepare.

@@ -14,11 +14,11 @@
 //!
 //! # The next format
 //!
-//! `tests/migrate/pins.rs` fails when a stored type changes. While [`FORMAT`] is unreleased, mend `convert` and
+//! `tests/migrate/pins.rs` fails when a stored type changes. While [`ENCODING`] is unreleased, mend `convert` and
 //! pin the new encoding. Once it is released:
 //!
 //! 1. Copy the types that change to a module `v9`, and have `convert` make those.
-//! 2. Raise [`FORMAT`], add rules of that number, and give [`Migration::plan`] a conversion from `v9`.
+//! 2. Raise [`FORMAT`] unless that is unreleased, add rules of its number, and give [`Migration::plan`] a conversion from `v9`.
 //! 3. Check in fixtures that the release wrote.
 
 pub mod convert;
@@ -30,4 +30,4 @@ mod staged;
 pub mod v8;
 
 pub use convert::by_name;
-pub use migration::{EARLIEST_FORMAT, FORMAT, Migration, earlier_voters};
+pub use migration::{EARLIEST_FORMAT, ENCODING, FORMAT, Migration, earlier_voters};

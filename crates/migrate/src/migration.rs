@@ -24,7 +24,11 @@ use crate::staged::Staged;
 use crate::v8::{self, replica as old};
 
 /// Changes whenever the store or the log holds something that an earlier release would misread.
-pub const FORMAT: u32 = Rules::LATEST as u32;
+///
+/// Format 10 can hold a write that is pending in rounds, of which an earlier release would commit a part.
+pub const FORMAT: u32 = 10;
+/// The last format that changed how anything is encoded. Data of that or a later one needs only a new label.
+pub const ENCODING: u32 = Rules::LATEST as u32;
 /// Data of a format before this one can be moved only by a backup.
 pub const EARLIEST_FORMAT: u32 = 3;
 
@@ -51,11 +55,11 @@ impl Migration {
             Migration { logs: Vec::new(), snapshots: Vec::new(), store: Batch::new() };
         let stamp = store.get(&LOCAL.key(STAMP))?.map(|it| decode::<u32>(&it)).transpose()?;
         match stamp {
-            Some(FORMAT) => {}
+            Some(ENCODING) => {}
             Some(other) => bail!("its store has format {other}"),
-            None => migration.store.put(LOCAL.key(STAMP), encode(&FORMAT)?),
+            None => migration.store.put(LOCAL.key(STAMP), encode(&ENCODING)?),
         }
-        if stamp.is_none() && label < FORMAT {
+        if stamp.is_none() && label < ENCODING {
             std::thread::scope(|scope| {
                 let thread = std::thread::Builder::new().stack_size(STACK_BYTES);
                 let converting = thread.spawn_scoped(scope, || migration.convert(store, log))?;
@@ -63,8 +67,8 @@ impl Migration {
             })?;
         } else {
             let is_blank = first_key(store, &KeyRange::prefix(&[0; 4]))?.is_none();
-            ensure!(stamp.is_some() || is_blank, "its store is of a format before {FORMAT}");
-            ensure!(!is_earlier(store, log)?, "its log is of a format before {FORMAT}");
+            ensure!(stamp.is_some() || is_blank, "its store is of a format before {ENCODING}");
+            ensure!(!is_earlier(store, log)?, "its log is of a format before {ENCODING}");
         }
         Ok(migration)
     }

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use tributary_fleet::{LEFT_OVER, is_flag_spent, voters_on_disk};
 use tributary_host::Address;
-use tributary_migrate::{FORMAT, Migration, earlier_voters};
+use tributary_migrate::{ENCODING, FORMAT, Migration, earlier_voters};
 use tributary_replica::{DiskLog, Log, find_gap};
 use tributary_store::{Error, RocksStore, corruption, durable};
 
@@ -135,7 +135,7 @@ impl DataDir {
     /// A conversion keeps only the entries that continue the store, so the store could never be put back.
     fn would_convert_a_log_alone(&self) -> bool {
         let has = |part| bytes_in(&self.path.join(part)) > 0;
-        self.label.data_format() != FORMAT && has(LOG) && !has(STORE)
+        self.label.data_format() < ENCODING && has(LOG) && !has(STORE)
     }
 
     /// Also stamps a new store, and checks that an old one and its log are what the label says.
@@ -151,7 +151,10 @@ impl DataDir {
                 label::NAME
             )
         })?;
-        if format == FORMAT {
+        if format >= ENCODING {
+            if format < FORMAT {
+                Label::new(&self.peer).write(&self.path)?;
+            }
             return Ok(migration.carry_out(store, log).await?);
         }
         tracing::info!(from = format, to = FORMAT, "converting the data directory");

@@ -8,7 +8,7 @@ use tributary_epoch::stored as epoch;
 use tributary_migrate::v8::replica::{self, VERSION};
 use tributary_migrate::v8::sequencer::{self, Event, Request};
 use tributary_migrate::v8::shard::{self, tag};
-use tributary_migrate::{FORMAT, by_name, convert, v8};
+use tributary_migrate::{ENCODING, by_name, convert, v8};
 use tributary_replica::stored as raft_records;
 use tributary_replica::{GroupId, LogWrite, MemoryLog};
 use tributary_store::MemoryStore;
@@ -147,5 +147,5 @@ fn the_working_types_are_those_of_the_current_format() {
     );
     let advice = "If this format has been released, a change needs the next: see src/lib.rs. \
         If not, run this with RECORD=1.";
-    pin(&format!("{FORMAT}.txt"), &sampler, advice);
+    pin(&format!("{ENCODING}.txt"), &sampler, advice);
 }

@@ -62,7 +62,7 @@ fn a_migration_that_is_killed_at_any_sync_loses_nothing() {
         assert_eq!(command.stderr(Stdio::null()).status().unwrap().signal(), Some(9));
         let left = label(&fixture.cluster);
         // From the first change of its data on, the release that wrote it has to keep out.
-        assert_eq!(left["format"], if syncs == 0 { 8 } else { 9 });
+        assert_eq!(left["format"], if syncs == 0 { 8 } else { 10 });
         fixture.cluster.up();
         fixture.replay(0, "answers.txt");
         assert!(label(&fixture.cluster)["migrating_from"].is_null());
@@ -128,10 +128,10 @@ async fn a_directory_of_unknown_format_is_refused_untouched() {
         (Some(with(r#""format":9,"migrating_fron":8"#)), UNKNOWN),
         (None, "has a `store`, and no node.json"),
         (
-            Some(with(r#""format":10"#)),
-            "newer than this version's 9; run the version that wrote it",
+            Some(with(r#""format":11"#)),
+            "newer than this version's 10; run the version that wrote it",
         ),
-        (Some(r#"{"format":10,"identity":[1]}"#.into()), "newer than this version's 9"),
+        (Some(r#"{"format":11,"identity":[1]}"#.into()), "newer than this version's 10"),
         (Some(with(r#""format":2"#)), "`tributary backup` with that version"),
         (Some(with(r#""format":9,"migrating_from":2"#)), "`tributary backup` with that version"),
         (Some(r#"{"format":8,"peer":"elsewhere:1"}"#.into()), "belongs to the node at elsewhere:1"),
@@ -148,10 +148,11 @@ async fn a_directory_of_unknown_format_is_refused_untouched() {
     // As the message has it written, and as an editor may save that.
     fs::write(&path, format!("\u{feff}{}\r\n", with("\r\n\"format\": 9"))).unwrap();
     assert_has_its_row(&cluster).await;
+    assert_eq!(label(&cluster)["format"], 10, "releases of format 9 must now keep out");
     // Earlier releases wrote their own format over a label that they could not read.
     fs::write(&path, with(r#""format":8"#)).unwrap();
     assert_has_its_row(&cluster).await;
-    assert_eq!(label(&cluster)["format"], 9);
+    assert_eq!(label(&cluster)["format"], 10);
 }
 
 #[test]
