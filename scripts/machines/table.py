@@ -250,7 +250,7 @@ def last_ones(run: Run, step: int, title: str) -> Lines:
         "% of its time taken by other tenants": lambda it: 100 * ratio(cores(it, "steal"), it["cores"]),
         "% idle or polling": lambda it: 100
         * ratio(cores(it, "idle iowait") + it["rates"].get("polling_seconds", 0), it["cores"]),
-        "threads waiting for a core": lambda it: sum(v for key, v in it["rates"].items() if key.startswith("queued.")),
+        "workers waiting for a core": lambda it: it["rates"].get("queued.worker", 0),
         "showing an epoch, ms": lambda it: mean_ms(it["rates"], "view_delay_seconds"),
         "leases ended": lambda it: family(it["rates"], "leases_ended_total") * it["seconds"],
     }
