@@ -15,9 +15,10 @@ Machines differ twofold, so `8c35c5ac` runs on the same ones.
 
 **At its real size the main job still does not run: no rate met the 5 ms limit.** The peak was 1.57M reads a second, against 1.20M for `8c35c5ac` on the same machines, and a limit of 11M. No answer was wrong or stale in 289 million reads.
 
-1. **Hits no longer decay.** They stayed at 73 to 74%, where the old build's fell from 42% to 30%. A count took 5.0 ms at p50 at a fifth of the target, and 7.7 at 1.8M offered. The aim is 0.5. A quarter of all reads are still held, for 8 to 12 ms,
-   and about a fifth of the nodes stood aside at a time. Their reads wait 20 to 26 ms for the voters' epoch. So asking the voters sooner is not enough, and epochs need their schedule.
-2. **A read costs about as much as before,** 80 µs against 84, though the old build's figure is flattered by counting some reads twice. Programs and mirrors are now 7% of the CPU. The kernel is 30%, generic code such as futures and timers 18%, and copying 10%.
+1. **Hits no longer decay.** They were 73% and then 74% in the second and third steps, where the old build's were 42% and 35%. A count took 5.0 ms at p50 at a fifth of the target, and 7.7 at 1.8M offered. The aim is 0.5. A quarter of all reads are still held, for 8 to 12 ms,
+   and an eighth to a quarter came to nodes that stood aside, where they waited 20 to 26 ms. So asking the voters sooner is not enough, and epochs need their schedule.
+2. **An answered read costs the median machine 81 µs, against 120,** at 1.8M offered. That is of all the changes together. (The old build's table says 84, since it counts some reads twice.)
+   Programs and mirrors are now 7% of the CPU. The kernel is 30%, generic code such as futures and timers 18%, and copying 10%.
    Two thirds of the held reads go back to an earlier epoch, and many are filled again for it: there are 0.32 fills for each read, and 0.26 misses.
 3. **Loading is no slower for most:** half the machines were done in 110 s against 122. The last took 177 against 140. It was one of those that lost most time to neighbours.
 4. **The generator kept up:** it used 58% of three cores at most, and counted every request as offered. But the servers never took over 1.7M a second, so it has not been seen to send 100,000 on these machines.
