@@ -139,7 +139,7 @@ Someone who wrote none of these changes read each change to an existing test, an
 
 ## For cheaper holds, in front of a PostgreSQL
 
-These are listed by the author of the changes, and nobody else has checked them yet. All are under `crates/tributary/tests/process/follow/`.
+These are listed by the author of the changes, and another who read them found them as strict. All are under `crates/tributary/tests/process/follow/`.
 
 | test | change | why |
 | --- | --- | --- |

@@ -48,6 +48,12 @@ Those counted as results too, which kept it so. The odds are now eight to one, a
 | reads by key, 1 client | 11,601, 5,583, 5,412 (52 to 79) | 3,867, 2,091, 2,469 (101 to 120) | 2,686, 2,046, 2,186 (99 to 116) |
 | reads by key, 8 clients | 29,664, 27,044, 26,128 (72 to 74) | 18,426, 17,055, 20,152 (75 to 87) | 17,703, 18,448, 14,762 (78 to 85) |
 
+## How it is checked
+
+`process/follow/scales.rs` tips them to and fro under a pool that checks each read. The planted `scales-sway` tips them about twice a second, and `nobody-waits` also lets hits skip their wait.
+An outside record of a pool over three nodes kept every promise under the first, through 14 faults and 14,897 hits, and was broken under the second.
+The history check passed with the first, but **does not catch the second**, since with `--follow` it leaves `Pools` unjudged. It should judge that for writes that went through a node.
+
 ## What is left
 
 - **An app that both reads caches and relays much** still has each relayed statement held, until the commit has been applied. Waiting only until the nodes have *heard* of it needs native caches to be marked by key, or every hit of a busy table would wait instead.

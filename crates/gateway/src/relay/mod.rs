@@ -186,6 +186,7 @@ async fn admit(
     }
     let canceller = Arc::<Canceller>::default();
     _ = hang_up.map(|hang_up| canceller.hang_up.set(hang_up));
+    let opened = (shared.cluster.catalog_version(), shared.relaying.follow.freshness().now());
     let entry = async {
         let (to, is_secure) = ((server, &shared.relaying.proven), shared.secrets.is_some());
         let login = Box::pin(login::log_in(&mut client, to, (code, &startup), is_secure));
@@ -224,7 +225,7 @@ async fn admit(
         replies: Inbound { buffer: std::mem::take(&mut login.backend.input), ..Inbound::default() },
         backend: Some(login.backend),
         unread: 0,
-        reader: local::Reader::default(),
+        reader: local::Reader::new(opened),
         seen: Floor::default(),
         epoch: Epoch::default(),
         script: Script::default(),

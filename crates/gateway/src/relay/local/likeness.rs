@@ -29,6 +29,8 @@ pub struct Likeness {
     pub said: Option<(u64, LocalTime, SessionState)>,
     /// Whether its own libraries have been listed.
     pub has_listed: bool,
+    /// The version of the catalog before it logged in, and the time.
+    pub opened: (u64, LocalTime),
 }
 
 /// A node's latest vettings, by login.
@@ -77,10 +79,17 @@ impl<C: Client> RelayedSession<'_, C> {
             return None;
         }
         let all = self.shared().relaying.vettings.0.lock();
+        // It has the libraries that were called for at its login, which a later listing by another need not show.
+        let (version, opened) = reader.likeness.opened;
+        let is_new = self.freshness().now().since(opened) < STATE_LIFETIME;
+        let vouches = |it: &&Lent| it.has_listed && it.vetted.version == version && is_new;
         let alike = all.get(&reader.likeness.login)?.iter();
         let mut alike =
-            alike.filter(|it| it.has_listed || reader.likeness.has_listed).map(|it| &it.vetted);
-        alike.find(|it| self.is_current(it) && test(it)).map(read)
+            alike.filter(|it| reader.likeness.has_listed || vouches(it)).map(|it| &it.vetted);
+        // Its statements have yet to be checked against the labels of a catalog that came in mid-batch.
+        alike
+            .find(|it| it.version == self.address_checked && self.is_current(it) && test(it))
+            .map(read)
     }
 
     /// Whether asking for its state may spare it a vetting.

@@ -31,7 +31,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use smallvec::SmallVec;
 use tokio::time::Instant;
-use tributary_follow::Floor;
+use tributary_follow::{Floor, LocalTime};
 use tributary_value::{SqlError, Value, Zone};
 
 use self::block::Begin;
@@ -107,6 +107,11 @@ pub struct Reader {
 }
 
 impl Reader {
+    /// For a session that began to log in under this version of the catalog, at this time.
+    pub fn new(opened: (u64, LocalTime)) -> Reader {
+        Reader { likeness: Likeness { opened, ..Likeness::default() }, ..Reader::default() }
+    }
+
     pub fn is_vetted(&self) -> bool {
         self.vetted.is_some() && !self.is_distrusted
     }

@@ -103,3 +103,15 @@ async fn harmless_libraries_change_nothing_and_an_unknown_one_does() {
     until("the follower to see it", async || tables().await.contains("the library odd")).await;
     pair.expect_relayed(&client, READ, "0", "the library odd").await;
 }
+
+#[tokio::test]
+async fn a_session_keeps_a_library_that_later_ones_like_it_lack() {
+    let (pair, _, admin) = start().await;
+    let (odd, root) = (odd_library(&pair, &admin).await, pair.through(0, "postgres").await);
+    run(&root, "CREATE ROLE masked LOGIN IN ROLE app, pg_read_all_settings").await;
+    run(&root, &format!("ALTER ROLE masked SET session_preload_libraries = {odd}")).await;
+    let earlier = pair.through(0, "masked").await;
+    run(&root, "ALTER ROLE masked RESET session_preload_libraries").await;
+    pair.expect_cached(&pair.through(0, "masked").await, READ, "0").await;
+    pair.expect_relayed(&earlier, READ, "0", "the library odd").await;
+}

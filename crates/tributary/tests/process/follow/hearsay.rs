@@ -235,25 +235,24 @@ async fn a_session_that_reads_no_cache_can_opt_out() {
     .await;
 }
 
-/// A barrier that read PostgreSQL's catalogs would wait for the lock, and then for the lease to end.
 #[tokio::test]
-async fn no_result_waits_for_the_catalogs_while_nothing_is_committed() {
-    let pair = Pair::start(1).await;
-    let (client, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
+async fn no_result_has_the_catalogs_checked_while_nothing_is_committed() {
+    let pair = Pair::prepare(1, "").await;
+    run(&pair.direct("postgres").await, "ALTER ROLE follower SET log_statement = 'all'").await;
+    crate::cluster::succeed(
+        pair.cluster.up_command().args(["--follow", &pair.upstream_url("follower")]),
+    );
+    let client = pair.through(0, "app").await;
     run(&client, TABLE).await;
     pair.expect_cached(&client, READ, "0").await;
-    let checks = "SELECT count(*) FROM pg_stat_activity WHERE usename = 'follower' AND wait_event = 'relation'";
-    until("reads beside a lock on a catalog", async || {
+    let checks = || pair.postgres.log().matches("EXECUTE wire").count();
+    let held = || pair.cluster.metric(0, "tributary_follow_held_total");
+    let before = (checks(), held());
+    for _ in 0..100 {
         run(&client, "SELECT max(n) FROM t").await;
-        run(&admin, "BEGIN; LOCK pg_enum").await;
-        for _ in 0..3 {
-            run(&client, "SELECT max(n) FROM t").await;
-        }
-        let is_unchecked = answer(&admin, checks).await == "0";
-        run(&admin, "ROLLBACK").await;
-        is_unchecked
-    })
-    .await;
+    }
+    // The follower commits now and then itself, and so may a vacuum.
+    assert!(held() >= before.1 + 100.0 && checks() < before.0 + 10, "{before:?}, {}", checks());
 }
 
 #[tokio::test]
