@@ -34,7 +34,7 @@ One for each three stores would leave two of them leading nothing, give each one
 | it buys | when | |
 | --- | --- | --- |
 | room on other nodes | there are more live stores than replicas | The old rules for size, load and growth now apply only then. A new voter, or a store in place of a dead one, used to split every shard. |
-| a second applying thread | the first is 80% busy for ten seconds, a core is idle, a thread is free, and each half has a fifth of the load | New. The leader measures it (`shard/src/service/scales.rs`), hashing the keys of one call in eight. |
+| a second applying thread | the first is 80% busy for ten seconds with at least 1,000 operations a second and no backfill, a core is idle, a thread is free, and each half has a fifth of the load | New. The leader measures it (`shard/src/service/scales.rs`), hashing the keys of one call in eight. |
 | a smaller snapshot | 16 GiB, while the shard has nowhere to go | Reasoned. |
 
 No load splits a shard if over an eighth of its operations are in writes that would span the halves. At three times the cost, those add a quarter to its CPU.

@@ -72,6 +72,8 @@ impl Growth {
         let busy = limits.is_some_and(|limits| load.operations >= limits.operations);
         let busy_reports = if busy { earlier.map_or(0, |it| it.busy_reports) + 1 } else { 0 };
         let mut steady_operations = load.operations;
+        // So few writes are not what fills it.
+        load.needs_thread &= load.operations >= SMALL.operations;
         let would_span = load.spanning > load.operations / MOST_SPANNING;
         if let Some(earlier) = earlier {
             let before = earlier.steady_operations;

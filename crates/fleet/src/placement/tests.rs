@@ -301,6 +301,13 @@ fn a_shard_that_every_store_holds_splits_only_for_a_thread_or_when_it_is_huge() 
 }
 
 #[test]
+fn a_trickle_of_writes_beside_a_full_thread_splits_nothing() {
+    let load = |operations| Load { operations, needs_thread: true, ..Load::default() };
+    assert!(!splits_under(&founded(3, 1, 1), load(20)));
+    assert!(splits_under(&founded(3, 1, 1), load(2000)));
+}
+
+#[test]
 fn no_load_splits_a_shard_whose_writes_would_then_span_the_halves() {
     let load =
         |spanning| Load { bytes: 1 << 30, operations: 100_000, spanning, needs_thread: true };

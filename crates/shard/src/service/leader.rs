@@ -160,6 +160,7 @@ impl<'a> Leader<'a> {
                     replies.into_iter().for_each(|(reply, purpose)| self.on_reply(reply, purpose));
                 }
                 rows = self.backfill.step() => {
+                    self.scales.note_backfill();
                     self.propose(&Command::Backfill { rows }, Purpose::Backfill);
                 }
                 count = jobs.recv_many(&mut arrived, JOBS_PER_TURN) => match count {

@@ -63,13 +63,19 @@ pub(super) struct Scales {
     sampled: Halves,
     /// The sum of the node's idle cores at each sample.
     idle_cores: f32,
+    /// A backfill takes whatever time the thread has left, and ends by itself.
+    has_backfilled: bool,
 }
 
 impl Scales {
     pub fn new(context: &Context) -> Self {
         let (since, applied_for) = (Instant::now(), context.group.time_applying());
-        let (operations, calls, sampled, idle_cores) = Default::default();
-        Self { since, applied_for, operations, calls, sampled, idle_cores }
+        let (operations, calls, sampled, idle_cores, has_backfilled) = Default::default();
+        Self { since, applied_for, operations, calls, sampled, idle_cores, has_backfilled }
+    }
+
+    pub fn note_backfill(&mut self) {
+        self.has_backfilled = true;
     }
 
     /// For each write or prepare that the leader admits.
@@ -102,6 +108,7 @@ impl Scales {
             operations,
             spanning: operations * past.sampled.both / past.sampled.total().max(1),
             needs_thread: is_full
+                && !past.has_backfilled
                 && has_idle_core
                 && past.sampled.are_both_busy()
                 && context.replicas.has_spare_thread(),
