@@ -21,6 +21,10 @@ async fn a_lone_write_that_reads_its_table_twice_leaves_later_rows_alone() {
 
 /// `waiter` waits for so long, beside writes to every shard, that they forget its epoch.
 async fn outlast(waiter: &str, meanwhile: &str, told: &str) {
+    outlast_behind(HOLD, waiter, meanwhile, told).await;
+}
+
+async fn outlast_behind(hold: &str, waiter: &str, meanwhile: &str, told: &str) {
     let write = |nth| {
         format!(
             "c INSERT INTO noise SELECT {nth}00 + g FROM generate_series(1, 40) g\nb … => waits\n"
@@ -29,7 +33,7 @@ async fn outlast(waiter: &str, meanwhile: &str, told: &str) {
     let writes = String::from_iter((1..=8).map(write));
     tell(&format!(
         "a CREATE TABLE noise (id int PRIMARY KEY); INSERT INTO entries VALUES (1, 5)
-         {HOLD}
+         {hold}
          b {waiter} => waits
          c {meanwhile}
          {writes} a COMMIT
@@ -50,4 +54,12 @@ async fn a_long_wait_ends_with_the_rows_that_were_found_or_with_40001() {
         .await;
     let join = "SELECT amount FROM accounts JOIN entries ON account = id WHERE id = 1 FOR UPDATE OF accounts";
     outlast(join, "INSERT INTO entries VALUES (1, 6)", "40001").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_insert_takes_a_key_that_is_freed_after_a_long_wait() {
+    let insert = "BEGIN; INSERT INTO accounts VALUES (1, 5) RETURNING balance";
+    for free in ["DELETE FROM accounts", "UPDATE accounts SET id = 7"] {
+        outlast_behind(&format!("a BEGIN; {free} WHERE id = 1"), insert, "SELECT", "5").await;
+    }
 }

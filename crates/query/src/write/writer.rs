@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use tributary_schema::{Rel, Table, TableId};
 use tributary_shard::{Mode, OnDuplicate, Op, ReadError, Verb, check_constraints, duplicate};
-use tributary_value::{Expr, Row, Scope, SqlResult, Value, key};
+use tributary_value::{Cause, Expr, Row, Scope, SqlResult, Value, key};
 
 use super::draft::{Assurance, Draft};
 use super::enforce::Views;
@@ -146,7 +146,7 @@ impl<'a> Writer<'a> {
                 let rows = fetch(self.tables, table, keys).await?;
                 if let Some(locking) =
                     locking.filter(|it| it.is_early() && it.epoch() > it.found_at)
-                    && fetch(self.searched, table, keys).await?.iter().any(Option::is_some)
+                    && self.may_have_been_taken(table, keys).await?
                 {
                     locking.note_news();
                 }
@@ -155,6 +155,14 @@ impl<'a> Writer<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Whether any of `keys` was taken at the statement's epoch, or that can no longer be told.
+    async fn may_have_been_taken(&self, table: &Arc<Table>, keys: &[Vec<u8>]) -> SqlResult<bool> {
+        match fetch(self.searched, table, keys).await {
+            Err(error) if error.is(Cause::Overtaken) => Ok(true),
+            rows => Ok(rows?.iter().any(Option::is_some)),
+        }
     }
 
     /// The rows may have taken so long to compute that their epoch is forgotten. An insert that goes
