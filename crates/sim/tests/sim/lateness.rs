@@ -86,6 +86,24 @@ async fn a_node_that_loses_a_tenth_of_its_time_in_stalls_soon_holds_up_no_write(
     }
 }
 
+/// As under a quota: each pause ends just after a long nap would, which then seems to have been on time.
+#[tokio::test(start_paused = true)]
+async fn pauses_that_end_soon_after_each_nap_is_due_are_seen_whole() {
+    let stage = stage_with(Layout { nodes: 3, shards: 3, ..Layout::default() }).await;
+    let (fleet, victim) = (&stage.fleet, (root(&stage.fleet) + 1) % 3);
+    let pause = async |millis: u32| {
+        fleet.pause(victim);
+        sleep(millis * MS).await;
+        fleet.resume(victim);
+        sleep(6 * MS).await;
+    };
+    pause(100).await;
+    for _ in 0..18 {
+        pause(49).await;
+    }
+    assert_eq!(slow_nodes(fleet), [victim]);
+}
+
 /// Only the root has work, and so only it loses much time.
 #[tokio::test(start_paused = true)]
 async fn none_is_slow_on_a_machine_that_is_busy_for_all() {
