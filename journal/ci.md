@@ -43,6 +43,10 @@ So the limit that matters is the booked time, 12 minutes, and the build's CPU, a
 | commit | machine | built after | ended after | failures |
 | --- | --- | --- | --- | --- |
 | `9c1a002f` | a fresh clone, beside compilers at a load of 100 to 160 | 8:03 | 23:28 | 3 of 2,479: two real faults of new code, and the lock above |
+| `0a369652` | a fresh clone, on a quiet machine | 6:52 | 18:49 | none of 2,513 |
+
+Both had Debian's packages and the registries' downloads at hand, which take about another minute. In both, two runs with planted bugs that slow the server needed overtime:
+`catches_blocked_hits` and `catches_stale_caches`.
 
 ## Wrong guesses
 
@@ -57,4 +61,6 @@ So the limit that matters is the booked time, 12 minutes, and the build's CPU, a
 - A fault run spends 2.5 s between faults, and 3 s loading. Neither waits for a state yet.
 - Sessions' futures are still compiled again in each test program. Boxing `Session::execute` for tests, or merging `node`'s six programs into one, should save a minute.
 - A seed of the simulator with very low limits on writes can get `54000` from `CREATE CACHE`, which its client does not expect. It was seen once, with seed 5500000002.
+- In front of a PostgreSQL the check does not judge Pools, so the planted bug `nobody-waits` goes uncaught there.
+- `mirrors::every_kind_of_change_shows_at_once` took 7 s of CPU on `8c35c5ac`, and 59 s on `9c1a002f`. The cause was not looked for.
 - [Ten promises](../docs/promises.md) are marked unsure. Each needs a check, and then a condition or no mark.
