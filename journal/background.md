@@ -89,3 +89,5 @@ Three nodes at half of their peak, about 23,500 requests a second, one run each.
 - A row's cost is reckoned without regard to its table's caches. A vote took about 90 µs where 20 are reckoned, so the least share is really more than a tenth. A costly expression would be further off.
 - One node of forty that queues, and is not judged slow, holds every load at its least share.
 - Copies from a PostgreSQL spend no budget, and nor does a `COPY` in a transaction.
+
+One more was found by reading, and is not fixed: a seed that waits for the budget can hold up other mirrors' seeds while its feeder is busy.

@@ -77,3 +77,4 @@ The last is why smaller writes now stay whole when nobody else is there.
 - **Rows of one shard hash are still one entry.** Their sources depend on each other, so a later round would have to see the earlier ones.
 - **The limit of 96 MiB is the gateway's memory now, and no longer a log entry's.** It has not been raised, so 250,000 of Quillhouse's threads are still refused. Writes of millions of rows need the gateway to make its rounds as it reads, and more than 256 of them.
 - Ordinary transactions could lock only their own tables too. That changes what old entries do, so it needs new rules.
+- Rounds have no planted bug, and no case in the history check. A large `DELETE`, `INSERT … SELECT` and a write to one hot key have not been timed beside load.
