@@ -85,6 +85,55 @@ Nodes have one core each. These are of a separate generator that checks no answe
 | its writes' p99, ms; its peak memory, MiB | | 25, 27, 127; 1,786 to 1,904 | 25, 21, 28; 1,546 to 1,611 |
 | a lone write, ms | | 2.1, 2.0, 2.3 | 2.0, 2.0, 2.8 |
 
+## With compiled plans and one judge of slowness
+
+The same machines and method, at `94ea1de8`, with one stalled step and steps of 15 s. Each cell has three runs, made in turn, and none was disturbed. No answer was wrong or stale.
+
+| the rig | `8c35c5ac` | `94ea1de8` |
+| --- | --- | --- |
+| quiet: a count's p50, ms | 4.1, 2.2, 4.1 | 0.6, 0.3, 0.4 |
+| the slowest query's p99 | 19, 15, 19 | 16, 14, 14 |
+| reads held, % | | 30, 23, 28 |
+| stalled: a count's p50 | 14.6, 12.7, 14.1 | 4.9, 5.1, 4.9 |
+| the slowest query's p99 | 61, 51, 52 | 21, 24, 20 |
+| a write's p50 | 173, 178, 193 | 138, 132, 137 |
+| hits, % | 42, 42, 43 | 64, 64, 65 |
+| reads filled here, that called a peer, and that were held, % | | 31, 4.8 and 48, each within 2 |
+| fills for 100 reads: direct, other | 48, 35 | 30, **37** |
+| CPU for a read, µs | 116, 106, 112 | 98, 97, 100 |
+| saturated: reads a second | 46,000, 47,600, 44,000 | 47,800, 43,500, 48,100 |
+| CPU for a read, µs | 76, 73, 77 | **69, 71, 73** |
+
+**A read on the rig is only 6% cheaper,** though the main number rose by over a quarter. Direct fills are no longer repeated, but the other fills still triple under stalls, from 12 to 37 in 100 reads, while only 5 call a peer.
+They are most likely held reads that go back an epoch. That, and holding half of all reads, are what to take away next.
+
+At saturation the profile is flat, and has hardly moved. These are percentages of all samples, polling included, by each one's own function. They are the means of two runs.
+
+| | kernel | futures, timers | allocating, copying | protocol | workers' loop | rendering | operators, programs | reading mirrors | policy, serving | epochs | the clock | peers | maintaining |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `8c35c5ac` | 28 | 11 | 8 | 8 | 7 | 7 | 6 | 6 | 4 | 3 | 4 | 3 | 1 |
+| `94ea1de8` | 31 | 9 | 10 | 7 | 7 | 6 | 6 | 6 | 4 | 4 | 4 | 3 | 1 |
+
+| beside it | limit | `8c35c5ac` | `94ea1de8` |
+| --- | --- | --- | --- |
+| the main number, with runs of 10 s | | 19,749; 18,065; 20,212 | 30,893; 25,071; 24,543 |
+| its p99 of writes, and until they are visible, ms | | 29, 20, 25; 26, 20, 27 | 21, 26, 25; 21, 27, 23 |
+| its peak memory, MiB | | 1,785; 1,768; 1,851 | 1,680; 1,574; 1,631 |
+| a lone write, ms | | 2.2, 1.9, 2.0 | 2.0, 2.0, 2.0 |
+| `bench apps` at scale 0.3 on three cores, after 12 s: bazaar, pages a second | | 13,315; 13,764; 10,465 | 15,189; 16,577; 14,598 |
+| docket | | 7,775; 6,847; 6,765 | 9,155; 10,369; 10,172 |
+| huddle | | 7,676; 7,478; 6,756 | 7,107; 9,176; 7,770 |
+| once each: bad seconds around an `UPDATE` of 50,000 rows, on five nodes and on three | 1 | 20, 20 | 1, **2** |
+| the same of 250,000 rows | it succeeds | `the write is too large` | **`the write is too large`** |
+| reads within 100 ms beside a `COPY` | 99% | 4% | 100% |
+| the others' fills beside a slow node, times the usual | 1.25 | 2.00 | 1.07 |
+| beside a noisy neighbour: read p99 and write p50, times the usual | 3 | 7.2, 24.7 | 0.3, 0.8 |
+| beside a cache node that stalls, p99 of a hot read and of a write, ms | 5, 25 | 36, 78 | 1.1, 18 |
+| `bench crash` on five one-core nodes: bars met | 8 | 6 | **5** |
+
+In `crash`, resident keys lost 36 points of hits before and 20 after, and their p99 now keeps within twice the usual. But all reads' p99 did not come back within 5 ms, after the kill or the restart, where it had before.
+Resident keys' usual p99 was 4.9 ms in both builds, so this one run may be noise. It needs repeating at a lower rate.
+
 ## Next
 
 - Have the stores' clients read too, so that the node answers calls as well as makes them. That needs it to hold a replica.
