@@ -26,6 +26,7 @@
 //! # }
 //! ```
 
+mod apart;
 mod boots;
 mod budget;
 pub mod door;
@@ -74,6 +75,13 @@ trait Transport: Send + Sync + 'static {
     fn threads(&self) -> usize;
     fn spawn_dedicated(&self, name: &str, task: BoxFuture<'static, ()>);
     fn spawn_punctual(&self, task: BoxFuture<'static, ()>);
+    /// Whether there can be a thread for [`Transport::spawn_apart`].
+    fn may_set_apart(&self) -> bool {
+        false
+    }
+    fn spawn_apart(&self, task: BoxFuture<'static, ()>) {
+        self.spawn(task);
+    }
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
     fn hidden_work(&self) -> Duration {
         Duration::ZERO
@@ -101,6 +109,7 @@ struct Inner {
     hang_ups: OnceLock<tokio::sync::mpsc::Sender<Address>>,
     tick: parking_lot::Mutex<Option<Tick>>,
     is_network_slow: AtomicBool,
+    is_apart: AtomicBool,
     traffic: parking_lot::Mutex<Traffic>,
     started: tokio::time::Instant,
 }
@@ -120,6 +129,7 @@ impl Host {
             hang_ups: OnceLock::new(),
             tick: Default::default(),
             is_network_slow: false.into(),
+            is_apart: false.into(),
             traffic: Default::default(),
             started: tokio::time::Instant::now(),
         }));
@@ -174,7 +184,11 @@ impl Host {
 
     /// Starts the task that carries a connection.
     fn spawn_for(&self, lane: Lane, task: impl Future<Output = ()> + Send + 'static) {
-        if lane == Lane::Lease { self.spawn_punctual(task) } else { drop(self.spawn(task)) }
+        match lane {
+            Lane::Lease => self.spawn_punctual(task),
+            Lane::Apart => self.0.transport.spawn_apart(Box::pin(task)),
+            _ => drop(self.spawn(task)),
+        }
     }
 
     /// Runs blocking work off the threads that serve requests. Never returns if the node dies.

@@ -225,17 +225,18 @@ impl Link {
         }
     }
 
-    /// Waits until there is something to send.
-    pub async fn queued(&self) {
+    /// Waits until there is something to send. Returns whether it had to.
+    pub async fn queued(&self) -> bool {
+        let mut has_waited = false;
         std::future::poll_fn(|context| {
             let mut state = self.state.lock();
             if state.queue.is_empty() {
-                state.writer = Some(context.waker().clone());
+                (state.writer, has_waited) = (Some(context.waker().clone()), true);
                 return Poll::Pending;
             }
-            Poll::Ready(())
+            Poll::Ready(has_waited)
         })
-        .await;
+        .await
     }
 
     /// Exchanges the queue for an empty buffer.

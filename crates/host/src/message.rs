@@ -77,6 +77,15 @@ pub enum Lane {
     Lease,
     /// Measurements of the link, which would otherwise measure a lane's queue. It is seldom open.
     Soundings,
+    /// What `Control` becomes on a node that has [set it apart](crate::Host::set_apart). No message names it.
+    Apart,
+}
+
+impl Lane {
+    /// Whether it carries Raft, epochs and membership.
+    pub(crate) fn is_control(self) -> bool {
+        matches!(self, Lane::Control | Lane::Apart)
+    }
 }
 
 /// Something that one node sends to another, encoded with `postcard`.

@@ -27,8 +27,8 @@ use crate::{
 
 /// A node's calls to itself are bounded like those on a link.
 const MAX_QUEUED_TO_SELF: usize = 1 << 17;
-/// `Soundings` is the last.
-const LANES: usize = Lane::Soundings as usize + 1;
+/// `Apart` is the last.
+const LANES: usize = Lane::Apart as usize + 1;
 
 type OnMessage<M> = Arc<dyn Fn(&Address, M) + Send + Sync>;
 type OnRequest<R> = Arc<dyn Fn(&Address, R, Responder<R>) + Send + Sync>;
@@ -445,13 +445,14 @@ impl Host {
     }
 
     fn open_link(&self, to: &Address, lane: Lane) -> Option<Arc<Link>> {
-        self.0.peers.links[lane as usize].read().get(to).cloned()
+        self.0.peers.links[self.lane_in_use(lane) as usize].read().get(to).cloned()
     }
 
     pub(crate) fn link(&self, to: &Address, lane: Lane) -> Option<Arc<Link>> {
         if let Some(link) = self.open_link(to, lane) {
             return Some(link);
         }
+        let lane = self.lane_in_use(lane);
         let links = &self.0.peers.links[lane as usize];
         if self.0.peers.stopped.load(Ordering::Relaxed) {
             return None;

@@ -72,6 +72,8 @@ const MOST_READ_BYTES: usize = 64 << 10;
 const MOST_WRITE_BYTES: usize = 256 << 10;
 /// A write buffer is freed if it is larger than this, or than the traffic before needed.
 const KEPT_WRITE_BYTES: usize = 128 << 10;
+/// As much as a worker's, since the control plane decodes catalogs, whose expressions may be deep.
+const PROMPT_STACK_BYTES: usize = 16 << 20;
 
 /// A node known as `address` that accepts peers on `listener`. If that is bound to one IP,
 /// outgoing connections leave from it.
@@ -99,6 +101,7 @@ pub fn serve_with(
             tls,
             dials: Dials::default(),
             punctual: OnceLock::new(),
+            control: OnceLock::new(),
             shortage: Default::default(),
             last_act: Box::new(last_act),
         },
@@ -118,6 +121,7 @@ pub fn client(tls: Option<PeerClient>) -> Host {
             tls,
             dials: Dials::default(),
             punctual: OnceLock::new(),
+            control: OnceLock::new(),
             shortage: Default::default(),
             last_act: Box::new(|| {}),
         },
@@ -156,6 +160,8 @@ struct Tcp {
     dials: Dials,
     /// The runtime of the [punctual](Host::spawn_punctual) tasks, once there is one.
     punctual: OnceLock<Handle>,
+    /// And that of the control plane, once that has been [set apart](Host::set_apart) here or by a peer.
+    control: OnceLock<Handle>,
     shortage: parking_lot::Mutex<crate::shortage::Gauge>,
     last_act: Box<dyn Fn() + Send + Sync>,
 }
@@ -176,7 +182,7 @@ impl Dials {
 
 impl Transport for Tcp {
     fn connect(&self, host: &Host, link: Arc<Link>) {
-        let may_wait = !matches!(link.lane, Lane::Control | Lane::Lease);
+        let may_wait = !link.lane.is_control() && link.lane != Lane::Lease;
         let turn = may_wait.then(|| self.dials.book()).flatten();
         host.spawn_for(link.lane, dial(host.clone(), link, turn, self.source, self.tls.clone()));
     }
@@ -204,7 +210,15 @@ impl Transport for Tcp {
     }
 
     fn spawn_punctual(&self, task: BoxFuture<'static, ()>) {
-        self.punctual.get_or_init(|| start_punctual(&self.runtime)).spawn(task);
+        self.punctual.get_or_init(|| start_prompt("punctual", &self.runtime)).spawn(task);
+    }
+
+    fn may_set_apart(&self) -> bool {
+        true
+    }
+
+    fn spawn_apart(&self, task: BoxFuture<'static, ()>) {
+        self.control.get_or_init(|| start_prompt("control", &self.runtime)).spawn(task);
     }
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
@@ -240,17 +254,18 @@ impl Transport for Tcp {
     }
 }
 
-/// A runtime on one thread, which lasts as long as `main` does.
-fn start_punctual(main: &Handle) -> Handle {
+/// A runtime on one thread, which interrupts workers and lasts as long as `main` does.
+fn start_prompt(name: &str, main: &Handle) -> Handle {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
     let runtime = runtime.expect("the system allows another poller");
     let (handle, (mut lifeline, end)) = (runtime.handle().clone(), oneshot::channel::<()>());
     main.spawn(async move { lifeline.closed().await });
     let run = move || {
         crate::workers::use_any_core();
+        crate::workers::interrupt_workers();
         _ = runtime.block_on(end);
     };
-    let thread = std::thread::Builder::new().name("punctual".into());
+    let thread = std::thread::Builder::new().name(name.into()).stack_size(PROMPT_STACK_BYTES);
     thread.spawn(run).expect("the system allows another thread");
     handle
 }
@@ -347,7 +362,7 @@ async fn answer(host: &Host, stream: TcpStream, tls: Option<TlsServer>) -> io::R
     Ok(())
 }
 
-/// Reads a caller's hello. `None` if its connection has moved to the punctual thread, which then watches the
+/// Reads a caller's hello. `None` if its connection has moved to its lane's own thread, which then watches the
 /// `bare` socket itself.
 async fn take_up<S: Stream + 'static>(
     host: &Host,
@@ -355,7 +370,8 @@ async fn take_up<S: Stream + 'static>(
     bare: fn(&mut S) -> &mut Box<dyn Bare>,
 ) -> io::Result<Option<(Box<dyn Stream>, Hello)>> {
     let hello = read_hello(&mut stream).await?;
-    if hello.lane != Lane::Lease {
+    let lane = hello.lane;
+    if !matches!(lane, Lane::Lease | Lane::Apart) {
         return Ok(Some((Box::new(stream), hello)));
     }
     let this = host.clone();
@@ -364,9 +380,9 @@ async fn take_up<S: Stream + 'static>(
         *bare(&mut stream) = Box::new(TcpStream::from_std(socket.into())?);
         serve_caller(&this, Box::new(stream), hello).await
     };
-    host.spawn_punctual(async move {
+    host.spawn_for(lane, async move {
         if let Err(error) = serve.await {
-            tracing::debug!(%error, "connection for leases ended");
+            tracing::debug!(?lane, %error, "connection from a peer ended");
         }
     });
     Ok(None)
@@ -633,9 +649,9 @@ async fn write_frames(
     let saved = host.metrics().counter("tributary_peer_saved_bytes_total", help);
     let (mut buffer, mut usual, mut told) = (Vec::new(), 0, 0);
     loop {
-        link.queued().await;
-        if link.lane != Lane::Control {
-            // Tasks that are ready to run are likely to add to this batch.
+        let has_waited = link.queued().await;
+        // Tasks that are ready to run are likely to add to this batch. On a worker, they went before a writer that waited.
+        if !(link.lane.is_control() || has_waited && Socket::can_adopt()) {
             tokio::task::yield_now().await;
         }
         link.take_queue(&mut buffer);

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
 use crate::link::Link;
-use crate::{Address, CallError, Host, Lane, Responder};
+use crate::{Address, CallError, Host, Responder};
 
 /// What came of [examining](Host::examine) a peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,7 +56,7 @@ impl Host {
     }
 
     pub(crate) fn note_hang_up(&self, link: &Link) {
-        if let Some(listener) = self.0.hang_ups.get().filter(|_| link.lane == Lane::Control) {
+        if let Some(listener) = self.0.hang_ups.get().filter(|_| link.lane.is_control()) {
             _ = listener.try_send(link.peer.clone());
         }
     }

@@ -207,6 +207,33 @@ async fn a_long_call_times_out_only_once_its_bytes_have_stopped_flowing() {
     assert!(tokio::time::timeout(PATIENCE, call).await.unwrap().is_err());
 }
 
+#[derive(Serialize, Deserialize)]
+struct WhichThread;
+
+tributary_host::requests! {
+    WhichThread("test.which_thread", Control) -> bool;
+}
+
+#[tokio::test]
+async fn the_control_plane_moves_to_its_own_thread_and_back() {
+    let is_apart = || std::thread::current().name() == Some("control");
+    let (a, b) = (listen("127.0.0.1").await, listen("127.0.0.1").await);
+    b.on_request(move |_, WhichThread, responder| responder.reply(is_apart()));
+    let ((ask, mut asked), (tell, mut told)) = (mpsc::channel(1), mpsc::channel(1));
+    a.spawn_control(async move {
+        while let Some(()) = asked.recv().await {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            tell.send(is_apart()).await.unwrap();
+        }
+    });
+    for is_on in [false, true, false, true] {
+        a.set_apart(is_on);
+        assert_eq!(a.call(b.address(), WhichThread, PATIENCE).await, Ok(is_on));
+        ask.send(()).await.unwrap();
+        assert_eq!(told.recv().await, Some(is_on));
+    }
+}
+
 #[tokio::test]
 async fn tcp_turns_away_strangers() {
     let (a, b) = (listen("127.0.0.1").await, echoing(listen("127.0.0.1").await));

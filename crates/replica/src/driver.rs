@@ -159,8 +159,9 @@ pub fn start(host: Host, store: Arc<dyn Store>, log: Arc<dyn Log>, options: Opti
     soundings::start(node.clone(), slow_groups);
     lookout::start(node.clone(), doubted);
     let (driving, writing) = (node.clone(), node.clone());
-    node.host
-        .spawn(async move { driving.supervise(driver.run(event_receiver, packet_receiver)).await });
+    node.host.spawn_control(async move {
+        driving.supervise(driver.run(event_receiver, packet_receiver)).await
+    });
     node.host.spawn_dedicated("log", async move {
         writing.supervise(write_log(&writing, writes)).await
     });

@@ -20,14 +20,13 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
+use super::priority::defer_to_workers;
 use super::{DOING, Doing, GOES_LAST, Task, alarm, use_any_core};
 
 /// Work that takes longer goes aside. The two changes of thread then add a hundredth to it.
 pub const COSTLY: Duration = Duration::from_millis(3);
 /// Threads beyond one for each worker. Together they must not outweigh the workers by much.
 const SPARE_THREADS: usize = 4;
-/// About a quarter of the weight of a worker. With much less, other programs could starve the work.
-const NICENESS: i32 = 6;
 
 thread_local! {
     static IS_ASIDE: Cell<bool> = const { Cell::new(false) };
@@ -106,21 +105,4 @@ impl Aside {
         let thread = std::thread::Builder::new().name("aside".into()).stack_size(self.stack_bytes);
         thread.spawn(serve).ok().map(|_| sender)
     }
-}
-
-/// If the kernel refuses, the thread is only less polite.
-fn defer_to_workers() {
-    let attributes = libc::sched_attr {
-        size: size_of::<libc::sched_attr>() as u32,
-        sched_policy: libc::SCHED_BATCH as u32,
-        sched_flags: 0,
-        sched_nice: rustix::process::nice(NICENESS).unwrap_or(NICENESS),
-        sched_priority: 0,
-        // A thread that yields may forfeit the rest of its turn. Linux before 6.12 ignores this.
-        sched_runtime: alarm::STRETCH.as_nanos() as u64,
-        sched_deadline: 0,
-        sched_period: 0,
-    };
-    // SAFETY: the kernel only reads the attributes, which state their own size.
-    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
 }

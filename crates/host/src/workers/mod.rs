@@ -17,6 +17,7 @@ mod arrival;
 mod aside;
 mod cores;
 pub mod footprint;
+mod priority;
 mod queue;
 mod relief;
 mod socket;
@@ -39,6 +40,7 @@ use self::aside::{Aside, GOES_ASIDE};
 pub use self::aside::{COSTLY, aside_if_costly};
 pub use self::cores::use_any_core;
 use self::footprint::Footprint;
+pub use self::priority::interrupt_workers;
 use self::queue::Cause;
 pub use self::relief::is_one_too_many;
 pub use self::socket::{HangUp, Presence, Socket};
@@ -63,6 +65,7 @@ struct Affinity {
 enum Doing {
     NotAWorker,
     Looking,
+    FiringTimers,
     Running { thread: &'static Worker, home: &'static Worker },
 }
 
@@ -178,6 +181,7 @@ fn start(placement: Affinity, task: impl Future<Output = ()> + Send + 'static) {
 fn schedule(task: Task, info: ScheduleInfo) {
     let Affinity { home, aside, ref footprint, .. } = *task.metadata();
     let is_client = footprint.as_ref().inspect(|it| footprint::fetch_now(&***it)).is_some();
+    let woken = if is_client { Cause::Progress } else { Cause::Duty };
     match DOING.get() {
         Doing::Looking if is_client => home.push(task, Cause::Request),
         _ if info.woken_while_running && GOES_ASIDE.take() => {
@@ -188,9 +192,9 @@ fn schedule(task: Task, info: ScheduleInfo) {
         _ if info.woken_while_running => home.push(task, Cause::Pause),
         // Waking a thread costs more than most tasks do.
         Doing::Running { thread, .. } if home.is_asleep() && thread.has_nothing_queued() => {
-            thread.push(task, Cause::Progress);
+            thread.push(task, woken);
         }
-        _ => home.push(task, Cause::Progress),
+        _ => home.push(task, woken),
     }
 }
 

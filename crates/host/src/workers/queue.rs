@@ -1,5 +1,7 @@
 //! One worker's tasks that are ready to run, and their order.
 //!
+//! The node's own tasks, its *duties*, go first. They carry peers' messages, for which many nodes' clients may be waiting.
+//!
 //! A miss or a write is woken many times, and a hit once. If each wake-up went to the back of one
 //! line, the former would wait many times as long. So work in progress has a line of its own.
 //! So have the node's own tasks when they yield, since a hit on another node may be waiting for them.
@@ -26,8 +28,10 @@ pub enum Cause {
     Last,
     /// It lets others go first for one round, however long the line is.
     Pause,
-    /// Anything else that it was waiting for has happened.
+    /// Anything else that a client's task was waiting for has happened.
     Progress,
+    /// The same for one of the node's own.
+    Duty,
 }
 
 /// Latecomers get at least one turn in so many. With every other one, a crowd as large as the regulars
@@ -38,6 +42,7 @@ const LATECOMERS_ONE_IN: usize = 4;
 const MOST_ROUNDS_LAST: usize = 5;
 
 pub struct Queue<T = Task> {
+    pub duties: VecDeque<T>,
     pub in_progress: VecDeque<T>,
     regulars: Line<T>,
     latecomers: Line<T>,
@@ -85,10 +90,11 @@ impl<T> Line<T> {
 
 impl<T> Default for Queue<T> {
     fn default() -> Self {
-        let (in_progress, streak, yielded, last, next_last, rounds_last, paused, looked) =
+        let (duties, in_progress, streak, yielded, last, next_last, rounds_last, paused, looked) =
             Default::default();
         let (regulars, latecomers) = (Line::new(), Line::new());
         Self {
+            duties,
             in_progress,
             regulars,
             latecomers,
@@ -110,6 +116,7 @@ impl<T: Seniority> Queue<T> {
             Cause::Yield => self.yielded.push(task),
             Cause::Last => self.last.push_back(task),
             Cause::Pause => self.paused.push_back(task),
+            Cause::Duty => self.duties.push_back(task),
             Cause::Progress => self.in_progress.push_back(task),
         }
     }
@@ -169,8 +176,9 @@ impl<T: Seniority> Queue<T> {
     }
 
     pub fn is_empty(&self) -> bool {
-        let Self { in_progress, yielded, last, paused, .. } = self;
-        in_progress.len() + self.in_line() + yielded.len() + last.len() + paused.len() == 0
+        let Self { duties, in_progress, yielded, last, paused, .. } = self;
+        let begun = duties.len() + in_progress.len() + yielded.len() + last.len() + paused.len();
+        begun + self.in_line() == 0
     }
 
     /// Since when something may have been waiting.

@@ -173,6 +173,34 @@ async fn a_client_waits_for_only_one_of_the_tasks_that_go_last() {
     assert_eq!(in_time(most).await, Ok(1));
 }
 
+#[tokio::test]
+async fn a_chain_of_duties_does_not_wait_for_the_clients_that_were_woken_before_it() {
+    const CLIENTS: usize = 50;
+    let (workers, served) = (workers(1), Arc::new(AtomicUsize::new(0)));
+    let (gate, mut waiting) = (tokio::sync::watch::Sender::new(()), Vec::new());
+    for _ in 0..CLIENTS {
+        let (mut gate, served, (waits, is_waiting)) =
+            (gate.subscribe(), served.clone(), oneshot::channel());
+        workers.spawn_client(async move {
+            waits.send(()).unwrap();
+            gate.changed().await.unwrap();
+            served.fetch_add(1, Relaxed);
+            std::thread::sleep(Duration::from_nanos(super::worker::SHARE));
+        });
+        waiting.push(is_waiting);
+    }
+    in_time(join_all(waiting)).await;
+    let chain = async move {
+        gate.send_replace(());
+        for _ in 0..3 {
+            run(workers, async {}).await;
+        }
+        served.load(Relaxed)
+    };
+    let before_it = run(workers, chain).await;
+    assert!(before_it < CLIENTS / 2, "{before_it}");
+}
+
 /// How many turns twenty later clients usually take between two of the first one's.
 async fn turns_of_a_crowd(joins_a_busy_node: bool) -> usize {
     let (workers, turns) = (workers(1), Arc::new(AtomicUsize::new(0)));

@@ -1,7 +1,7 @@
 //! One worker, and the loop of its thread. Times are nanoseconds since the workers started.
 //!
-//! A *round* looks at a worker's sockets, runs its work in progress, gives its line a turn, and
-//! resumes the tasks that paused. Any thread may do a round for any worker.
+//! A *round* looks at a worker's sockets, does its duties and those that they give rise to, gives its clients' work in
+//! progress a turn and then its line, and resumes the tasks that paused. Any thread may do a round for any worker.
 //!
 //! Invariant: a worker falls asleep only with its queue locked and empty, and whoever adds to the
 //! queue afterwards wakes it.
@@ -21,10 +21,9 @@ use super::socket::Sockets;
 use super::timers::Timers;
 use super::{DOING, Doing, GOES_LAST, Queueing, Task, Workers, footprint};
 
-/// A round gives the line at least this long, and one part in so many of what the work in progress
-/// took. A write or a forwarded miss waits for a round at each of its steps, so rounds are short.
+/// The length of a turn. A peer's message waits for a round, and so does a write at each of its steps, so rounds are short.
 pub(super) const SHARE: u64 = 200_000;
-/// The divisor of that share.
+/// Clients get at least one part in so many of what duties took, and the line as much of all that went before it.
 const LINE_ONE_IN: u64 = 4;
 /// A worker is helped once it is this far behind, and twice as far as the one that steps in.
 const PATIENCE: u64 = 200_000;
@@ -111,6 +110,7 @@ impl Worker {
         self.queue.lock().looked = now;
         DOING.set(Doing::Looking);
         watch.wake_ready();
+        DOING.set(Doing::FiringTimers);
         self.timers.fire(workers.started + Duration::from_nanos(now));
     }
 
@@ -188,39 +188,53 @@ impl Thread<'_> {
     /// Returns whether there was anything to run.
     async fn round(&self, worker: &Worker, sleep: Option<Duration>) -> bool {
         worker.look(self.workers, sleep);
-        let (has_requests, in_progress, in_line, paused) = {
+        let (has_requests, duties, in_line, paused) = {
             let mut queue = worker.queue.lock();
             let has_requests = queue.in_line() > 0;
             queue.line_up_yielded();
             worker.signs.oldest.store(queue.oldest(), Relaxed);
-            (has_requests, queue.in_progress.len(), queue.in_line(), queue.paused.len())
+            if queue.is_empty() {
+                return false;
+            }
+            (has_requests, queue.duties.len(), queue.in_line(), queue.paused.len())
         };
-        if in_progress + in_line + paused == 0 {
-            return false;
-        }
         let started = self.workers.nanos();
         if has_requests {
             worker.signs.requested.store(started, Relaxed);
         }
-        for _ in 0..in_progress {
-            let Some(task) = worker.queue.lock().in_progress.pop_front() else { break };
-            self.run(task).await;
-        }
-        let now = self.workers.nanos();
-        let end = now + ((now - started) / LINE_ONE_IN).max(SHARE);
-        for turn in 0..in_line {
-            let Some(task) = worker.next_in_line(turn == 0) else { break };
-            self.run(task).await;
-            if self.workers.nanos() > end {
-                break;
-            }
-        }
+        let duty = |_| worker.queue.lock().duties.pop_front();
+        let (now, _) = self.turn(duty, duties, started, SHARE).await;
+        let share = |now: u64| (now - started) / LINE_ONE_IN;
+        let in_progress = |_| worker.queue.lock().in_progress.pop_front();
+        let (now, is_through) = self.turn(in_progress, 0, now, share(now).max(SHARE)).await;
+        let request = |turn| (turn < in_line).then(|| worker.next_in_line(turn == 0)).flatten();
+        self.turn(request, 0, now, share(now).max(if is_through { SHARE } else { 0 })).await;
         for _ in 0..paused {
             let Some(task) = worker.queue.lock().paused.pop_front() else { break };
             self.run(task).await;
         }
         worker.signs.oldest.store(worker.queue.lock().oldest(), Relaxed);
         true
+    }
+
+    /// Runs the tasks that `next` gives, from `now` on: `at_least` so many, and more until the `length` of the turn is
+    /// over. Returns the time, and whether there were no more.
+    async fn turn(
+        &self,
+        next: impl Fn(usize) -> Option<Task>,
+        at_least: usize,
+        mut now: u64,
+        length: u64,
+    ) -> (u64, bool) {
+        let (end, mut count) = (now + length, 0);
+        while let Some(task) = next(count) {
+            self.run(task).await;
+            (now, count) = (self.workers.nanos(), count + 1);
+            if now > end && count >= at_least {
+                return (now, false);
+            }
+        }
+        (now, true)
     }
 
     /// Also wakes another worker if this one is behind. A thread that will soon be here again looks

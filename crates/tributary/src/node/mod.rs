@@ -75,6 +75,7 @@ pub fn run(options: Options) -> Result<()> {
     runtime.worker_threads(1).thread_name("runtime").thread_stack_size(STACK_BYTES);
     runtime.on_thread_start(tributary_host::workers::use_any_core);
     let runtime = runtime.enable_all().build()?;
+    runtime.spawn(async { tributary_host::workers::interrupt_workers() });
     let address = options.advertise.clone().unwrap_or_else(|| options.peer.to_string().into());
     let (directory, _lock) = match (options.role, options.data_dir.as_deref()) {
         (NodeRole::Cache, path) => (None, path.map(data_dir::lock_only).transpose()?),
