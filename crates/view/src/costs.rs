@@ -435,11 +435,6 @@ impl FillCost {
         }
     }
 
-    /// [`Self::usual_time`], once a fill has ended.
-    pub fn known_time(&self) -> Option<Duration> {
-        (self.time.get() > 0.0).then(|| self.usual_time())
-    }
-
     pub fn usual_time(&self) -> Duration {
         Price(self.time.get()).time()
     }

@@ -18,7 +18,7 @@ use tributary_value::{Row, SqlError, SqlResult, SqlState, Value, wire};
 
 use super::look::{Look, Sight, Steadiness};
 use super::mailbox::{Mailbox, News, TextKey, Topic, WatchId};
-use super::queue::{Place, Queue};
+use super::queue::{LaneId, Pace, Place, Queue};
 use crate::published::CacheHandle;
 
 const MOST_WATCHES: usize = 1_000_000;
@@ -60,6 +60,8 @@ struct Watched {
     steady_since: i64,
     /// Whether it is in the queue, or being looked at.
     is_busy: bool,
+    /// Whether its last look was costly.
+    is_costly: bool,
     rests_until: Instant,
     alarm: Option<Instant>,
     /// Of its last look, as are the rest.
@@ -73,8 +75,17 @@ struct Watched {
 pub struct Errand {
     pub look: Look,
     id: WatchId,
+    /// What the key needed, and what this look is able to give.
+    asked: Need,
     need: Need,
     place: Place,
+}
+
+impl Errand {
+    /// Whether it is to be given up if it turns out costly.
+    pub fn is_a_trial(&self) -> bool {
+        self.place.is_for_a_trial()
+    }
 }
 
 #[derive(Default)]
@@ -139,6 +150,7 @@ impl Table {
                 need: Need::First(since, time),
                 steady_since: time,
                 is_busy: false,
+                is_costly: false,
                 rests_until: now.instant,
                 alarm: None,
                 epoch: since,
@@ -148,8 +160,8 @@ impl Table {
             })
         });
         watched.clients.insert(client.id, client.clone());
-        if self.queue.contains(id) {
-            self.queue.push(id, watched.cache.id, std::iter::once(client.id));
+        if self.queue.contains(id, watched.lane()) {
+            self.queue.push(id, watched.lane(), std::iter::once(client.id));
         }
         let topic = watched.topic.clone();
         if !cache.clock.readings.is_empty() && time < watched.steady_since {
@@ -188,7 +200,7 @@ impl Table {
             self.alarms.insert((due, id));
         } else {
             watched.is_busy = true;
-            self.queue.push(id, watched.cache.id, watched.clients.keys().copied());
+            self.queue.push(id, watched.lane(), watched.clients.keys().copied());
         }
     }
 
@@ -294,11 +306,11 @@ impl Table {
         now: Now,
     ) -> Option<Errand> {
         loop {
-            let (id, place) = self.queue.pop(|cache| handle_of(cache)?.fill_cost.known_time())?;
+            let (id, place) = self.queue.pop()?;
             let watched = self.watched.get_mut(&id);
             let Some((cache, watched)) = watched.and_then(|it| Some((handle_of(it.cache.id)?, it)))
             else {
-                self.queue.release(place);
+                self.queue.release(place, Pace::Quick);
                 self.put_off(id, now);
                 continue;
             };
@@ -316,9 +328,10 @@ impl Table {
                 Need::None if is_steady => (Need::At(latest), latest, now.time),
                 _ => (Need::Latest, latest, now.time),
             };
-            (watched.need, watched.epoch) = (Need::None, epoch);
+            let asked = std::mem::replace(&mut watched.need, Need::None);
+            watched.epoch = epoch;
             let look = Look { cache, params: watched.params.clone(), epoch, time };
-            return Some(Errand { look, id, need, place });
+            return Some(Errand { look, id, asked, need, place });
         }
     }
 
@@ -328,15 +341,31 @@ impl Table {
         self.doubt(id, now);
     }
 
+    pub fn widen_stuck_lanes(&mut self) {
+        self.queue.widen_stuck();
+    }
+
+    /// A trial has turned out costly, so its key waits with the others that are.
+    pub fn give_up(&mut self, Errand { id, asked, place, .. }: Errand, now: Now) {
+        self.queue.release(place, Pace::Costly);
+        let Some(watched) = self.watched.get_mut(&id) else { return };
+        watched.need = match (asked, watched.need) {
+            (need, Need::None) | (Need::None, need) => need,
+            _ => Need::Latest,
+        };
+        (watched.is_busy, watched.is_costly) = (false, true);
+        self.schedule(id, now);
+    }
+
     /// Takes in what a look has `found`, with the frames that have been heard since its epoch. The key then has a `rest`.
     pub fn conclude(
         &mut self,
-        Errand { look, id, need, place }: Errand,
+        Errand { look, id, need, place, .. }: Errand,
         found: Option<(Sight, Vec<Arc<Frame>>)>,
-        rest: Duration,
+        (pace, rest): (Pace, Duration),
         now: Now,
     ) {
-        self.queue.release(place);
+        self.queue.release(place, pace);
         let Some((sight, since)) = found else { return self.put_off(id, now) };
         let Some(watched) = self.watched.get_mut(&id) else { return };
         let is_news = match need {
@@ -348,6 +377,7 @@ impl Table {
             watched.steady_since = look.time;
             self.unsettled.insert((look.epoch, id), sight.steadiness.map(|_| look.time));
         }
+        watched.is_costly = pace == Pace::Costly;
         (watched.hash, watched.steadiness) = (sight.hash, sight.steadiness);
         let rest = if sight.hash.is_some() { rest } else { rest.max(RETRY_AFTER) };
         (watched.is_busy, watched.rests_until) = (false, now.instant + rest);
@@ -390,6 +420,10 @@ impl Table {
 pub type Successor = Option<SqlResult<(Arc<Cache>, Epoch)>>;
 
 impl Watched {
+    fn lane(&self) -> LaneId {
+        if self.is_costly { LaneId::Costly } else { LaneId::Trials(self.cache.id) }
+    }
+
     fn any_keys(&self) -> impl Iterator<Item = KeyHash> {
         self.cache.sources.iter().copied().map(any_key_of)
     }

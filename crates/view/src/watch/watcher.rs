@@ -6,11 +6,12 @@
 //! Invariant: news is posted only once its epoch has settled, so that a read on any node shows it.
 
 use std::collections::BTreeSet;
-use std::future::pending;
+use std::future::{pending, poll_fn};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI64};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
@@ -26,13 +27,15 @@ use tributary_value::{Row, SqlError, SqlResult, SqlState, Value};
 
 use super::look::{Looker, Sight};
 use super::mailbox::{Mailbox, TextKey, Topic, WatchId};
+use super::queue::Pace;
 use super::table::{Errand, Now, Successor, Table};
 use crate::caches::Caches;
+use crate::costs::Took;
 use crate::keeping::Keeping;
 
 /// That are under way at once, as they may have to wait for other nodes.
 const MOST_LOOKS: usize = 1024;
-/// Other tasks get to run after this many looks.
+/// Other tasks get to run after this many looks, or after a costly one.
 const TURN: usize = 32;
 /// After a costly look, its key rests for so many times as long as that took.
 const REST: u32 = 4;
@@ -138,6 +141,8 @@ impl Watcher {
     async fn mind_lease(&self) {
         loop {
             sleep(LEASE_CHECK).await;
+            self.table.lock().widen_stuck_lanes();
+            self.has_newcomers.notify_one();
             if self.keeping.cluster.find_bound().await.is_err() {
                 let message = "this node has lost its lease, and cannot tell what changes";
                 self.table.lock().end_all(&SqlError::refused(message));
@@ -149,8 +154,8 @@ impl Watcher {
     async fn mind_table(&self) {
         let (cluster, looker) =
             (&self.keeping.cluster, Arc::new(Looker::new(self.keeping.clone())));
-        let (mut looks, mut found) = (FuturesUnordered::new(), Vec::new());
-        let (mut version, mut settled) = (0, Epoch(0));
+        let (mut looks, mut found) = (FuturesUnordered::new(), Vec::<Outcome>::new());
+        let (mut version, mut settled, mut turn) = (0, Epoch(0), 0);
         let mut timer = pin!(sleep_until(Instant::now()));
         loop {
             let (heard, awaited, alarm) = {
@@ -186,7 +191,9 @@ impl Watcher {
                 () = self.has_newcomers.notified() => {}
                 () = &mut timer => {}
             }
-            if found.len() == TURN {
+            turn += found.iter().map(|it| if it.pace == Pace::Costly { TURN } else { 1 }).sum::<usize>();
+            if turn >= TURN {
+                turn = 0;
                 tokio::task::yield_now().await;
             }
         }
@@ -215,33 +222,60 @@ impl Watcher {
         }
     }
 
-    async fn run_errand(&self, looker: &Arc<Looker>, errand: Errand) -> (Errand, Sight) {
-        let (looker, is_costly) = (looker.clone(), cost_of(&errand).is_some());
-        let looking = async move {
-            let sight = looker.look(&errand.look).await;
-            (errand, sight)
-        };
+    async fn run_errand(&self, looker: &Arc<Looker>, errand: Errand) -> Outcome {
+        let (looker, is_a_trial) = (looker.clone(), errand.is_a_trial());
         self.looks.increment();
-        if !is_costly {
-            return Box::pin(looking).await;
+        let looking = Box::pin(async move { carry_out(&looker, errand).await });
+        if is_a_trial {
+            return looking.await;
         }
-        let (task, outcome) = Box::pin(looking).remote_handle();
+        let (task, outcome) = looking.remote_handle();
         self.keeping.host.spawn(task);
         outcome.await
     }
 
-    fn conclude(&self, table: &mut Table, (errand, sight): (Errand, Sight), now: Now) {
+    fn conclude(&self, table: &mut Table, outcome: Outcome, now: Now) {
+        let Outcome { errand, sight, pace, took } = outcome;
+        let Some(sight) = sight else { return table.give_up(errand, now) };
         let (Keeping { host, cluster, .. }, epoch) = (&*self.keeping, errand.look.epoch);
         let since = match epoch >= table.heard || host.has_bug(Bug::WatchDeafWhileLooking) {
             true => Some(Vec::new()),
             false => cluster.frames_for_views(epoch, table.heard).ok(),
         };
-        let rest = cost_of(&errand).unwrap_or_default() * REST;
-        table.conclude(errand, since.map(|since| (sight, since)), rest, now);
+        let rest = if pace == Pace::Costly { took * REST } else { Duration::ZERO };
+        table.conclude(errand, since.map(|since| (sight, since)), (pace, rest), now);
     }
 }
 
-/// The time that it is likely to take, if that is costly.
-fn cost_of(errand: &Errand) -> Option<Duration> {
-    Some(errand.look.cache.fill_cost.usual_time()).filter(|time| *time >= COSTLY)
+/// What came of an errand.
+struct Outcome {
+    errand: Errand,
+    /// None if it was given up.
+    sight: Option<Sight>,
+    pace: Pace,
+    /// Without its waits.
+    took: Duration,
+}
+
+/// A look pauses after each turn of work. There a trial that has become costly is dropped, with all that it holds.
+async fn carry_out(looker: &Looker, errand: Errand) -> Outcome {
+    let (mut took, mut pace) = (Duration::ZERO, Pace::Quick);
+    let sight = {
+        let mut looking = pin!(looker.look(&errand.look));
+        let turn = |context: &mut Context| {
+            let (polled, turn) = Took::by(|| looking.as_mut().poll(context));
+            took += turn.price().time();
+            if took >= COSTLY {
+                pace = Pace::Costly;
+            } else if polled.is_pending() {
+                pace = Pace::Waiting;
+            }
+            match polled {
+                Poll::Pending if pace == Pace::Costly && errand.is_a_trial() => Poll::Ready(None),
+                polled => polled.map(Some),
+            }
+        };
+        poll_fn(turn).await
+    };
+    Outcome { errand, sight, pace, took }
 }
