@@ -48,8 +48,8 @@ async fn keys_that_one_write_makes_costly_keep_no_other_watcher_waiting() {
     let mut searchers = Vec::new();
     for client in 0..4 {
         let mut searcher = Listener::open(&stage.fleet, 0).await.unwrap();
-        for key in client * 25..(client + 1) * 25 {
-            searcher.run(&format!("WATCH CACHE search (1, {})", 19950 + key)).await.unwrap();
+        for key in client * 100..(client + 1) * 100 {
+            searcher.run(&format!("WATCH CACHE search (1, {})", 19800 + key)).await.unwrap();
         }
         searchers.push(searcher);
     }
@@ -64,9 +64,9 @@ async fn keys_that_one_write_makes_costly_keep_no_other_watcher_waiting() {
     };
     let writing = stage.run("UPDATE threads SET score = 1; INSERT INTO users VALUES (1, 'ann')");
     let (_, looks) = tokio::join!(biased; writing, hearing);
-    assert!((1..50).contains(&looks), "it was told after {looks} looks");
+    assert!((1..120).contains(&looks), "it was told after {looks} looks");
     // A look that was given up is made again, and tells only of a change.
-    for (searcher, changed) in searchers.iter_mut().zip([25, 25, 1, 0]) {
+    for (searcher, changed) in searchers.iter_mut().zip([100, 100, 1, 0]) {
         let mut told = 0;
         while searcher.next(10_000 * MS).await.unwrap().is_some() {
             told += 1;

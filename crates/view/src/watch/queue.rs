@@ -195,12 +195,13 @@ mod tests {
     fn a_lane_is_wide_only_while_its_looks_wait() {
         let mut queue = Queue::default();
         (0..2000).for_each(|id| queue.push(id, TRIALS, once(id)));
-        let widths = [Pace::Quick, Pace::Waiting, Pace::Waiting, Pace::Costly, Pace::Quick].map(|pace| {
-            let places = begin_all(&mut queue).1;
-            let width = places.len();
-            places.into_iter().for_each(|place| queue.release(place, pace));
-            width
-        });
+        let widths =
+            [Pace::Quick, Pace::Waiting, Pace::Waiting, Pace::Costly, Pace::Quick].map(|pace| {
+                let places = begin_all(&mut queue).1;
+                let width = places.len();
+                places.into_iter().for_each(|place| queue.release(place, pace));
+                width
+            });
         assert_eq!(widths, [FEW, FEW, 2 * FEW, 4 * FEW, FEW]);
     }
 

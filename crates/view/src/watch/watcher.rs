@@ -191,7 +191,10 @@ impl Watcher {
                 () = self.has_newcomers.notified() => {}
                 () = &mut timer => {}
             }
-            turn += found.iter().map(|it| if it.pace == Pace::Costly { TURN } else { 1 }).sum::<usize>();
+            turn += found
+                .iter()
+                .map(|it| if it.pace == Pace::Costly { TURN } else { 1 })
+                .sum::<usize>();
             if turn >= TURN {
                 turn = 0;
                 tokio::task::yield_now().await;
