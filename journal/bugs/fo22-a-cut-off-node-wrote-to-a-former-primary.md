@@ -14,4 +14,9 @@
   `default_transaction_read_only` would not do, since a client can override it.
 - **Its test:** `follow/minorities.rs`. Two tests of a node without a majority write there, and now pass the flag.
 - **Its cost:** losing most nodes stops an app's writes although PostgreSQL is sound. On such a node, several reads in one simple query count as a write, since no witness can follow them.
-- **Still open:** the two seconds before a node knows that it is cut off.
+- **That left** the two seconds before a node knows that it is cut off. The others can settle a move as soon as its lease has ended, after 250 ms.
+- **Third fix:** no clock decides. After PostgreSQL's reply to a commit, the node needs a *bound*: its lease, or else the voters' word. With one, its catalog has every change that has settled, and it looks at the address there.
+  So each acknowledged write was committed before the move settled, and so before `follow` returned. Without a bound the reply waits, and becomes `40003` once the node counts as cut off (`confirm_commits`).
+  A node without a lease calls witnesses, so that its reads do not pass for writes. With a lease it costs one reading of the clock.
+- **Its test:** `it_acknowledges_no_write_once_its_lease_has_ended`, which got an acknowledgement before the fix.
+- **What cannot be closed:** a write that is made on the old primary between a standby's promotion and `follow`. Tributary does not know of the promotion then, and `follow` refuses unless the operator has given those writes up.

@@ -1,6 +1,6 @@
 //! Holding a session's output until every node's caches show what it tells of.
 //!
-//! Invariants: a node that is cut off acknowledges no write, since the others may have moved to another primary.
+//! Invariants: a write is acknowledged only if it was committed before any move to another primary had settled.
 //! PostgreSQL counts none of a long wait as a transaction's idleness, and all that follows it.
 
 use std::future::poll_fn;
@@ -33,7 +33,9 @@ const WAKING: Duration = Duration::from_millis(300);
 pub struct Holding {
     /// What every node has to show before the output is sent.
     pub owed: Option<Need>,
-    /// If that is only for the sake of one query's result.
+    /// Where the output begins to tell of a commit that may have been made on a former primary.
+    unconfirmed: Option<usize>,
+    /// If what is owed is only for the sake of one query's result.
     pub result: Option<HeldResult>,
     /// Whether its login had `tributary.monotonic_reads` off, or a statement has named that.
     pub may_opt_out: bool,
@@ -53,6 +55,11 @@ fn cut_off(state: SqlState, consequence: &str) -> SqlError {
     SqlError::new(state, format!("this node cannot reach a majority of its cluster, {consequence}"))
         .with_detail("The other nodes may have moved to another primary.")
         .with_hint("Connect to another node, or start this one with --allow minority-writes.")
+}
+
+fn moved() -> SqlError {
+    let message = "the cluster has been given another address for PostgreSQL";
+    SqlError::new(SqlState::ADMIN_SHUTDOWN, message)
 }
 
 impl<C: Client> RelayedSession<'_, C> {
@@ -78,6 +85,11 @@ impl<C: Client> RelayedSession<'_, C> {
         !host.has_bug(Bug::PendingTablesUntold) && !host.has_bug(Bug::SnapshotIgnored)
     }
 
+    /// Whether a commit would have to be [confirmed](Self::confirm_commits) by others, so that a read had better not pass for one.
+    pub(super) fn doubts_writes(&self) -> bool {
+        self.shared().cluster.bound().is_none() && !self.may_risk(Risk::MinorityWrites)
+    }
+
     pub(super) fn refuses_writes(&self) -> bool {
         self.shared().cluster.is_cut_off() && !self.may_risk(Risk::MinorityWrites)
     }
@@ -100,13 +112,57 @@ impl<C: Client> RelayedSession<'_, C> {
     }
 
     /// For the session's own commit, which the output tells of from `start` on.
-    pub(super) fn acknowledge(&mut self, committed: Effects, start: usize) -> Result<(), Ended> {
-        if committed.writes && self.refuses_writes() {
-            self.out.take_back(start);
-            return Err(self.end_for(cut_off(SqlState::OUTCOME_UNKNOWN, "so a write may be lost")));
+    pub(super) fn acknowledge(&mut self, committed: Effects, start: usize) {
+        if committed.writes && !self.may_risk(Risk::MinorityWrites) {
+            self.holding.unconfirmed.get_or_insert(start);
         }
         self.owe(committed);
-        Ok(())
+    }
+
+    /// Takes back what the output tells of commits, unless they were made before any move had settled. A bound
+    /// that is found after them shows that, since this node's catalog then has every change that has settled.
+    pub(super) async fn confirm_commits(&mut self) -> Result<(), Ended> {
+        let Some(start) = self.holding.unconfirmed.take() else { return Ok(()) };
+        let cluster = &self.shared().cluster;
+        let found = async {
+            while !matches!(timeout(WAKING, cluster.find_bound()).await, Ok(Ok(_))) {
+                if cluster.is_cut_off() {
+                    return false;
+                }
+                sleep(BRIEF).await;
+            }
+            true
+        };
+        let error = if cluster.bound().is_none() && !Box::pin(found).await {
+            cut_off(SqlState::OUTCOME_UNKNOWN, "so a write may be lost")
+        } else if self.has_moved() {
+            moved()
+        } else {
+            return Ok(());
+        };
+        self.out.take_back(start);
+        Err(self.end_for(error))
+    }
+
+    /// Ends a session whose server is no longer the one that is followed. Nobody else would see its writes,
+    /// so it may neither send another nor be told of one.
+    pub(super) fn check_address(&mut self) -> Result<(), Ended> {
+        if self.has_moved() { Err(self.end_for(moved())) } else { Ok(()) }
+    }
+
+    fn has_moved(&mut self) -> bool {
+        let cluster = &self.shared().cluster;
+        if self.address_checked != cluster.catalog_version() {
+            let catalog = cluster.catalog();
+            catalog.upstream.iter().for_each(|it| self.talk.note_labels(it.stamp_of_labels()));
+            let now = catalog.upstream.as_ref().map(|upstream| &upstream.server);
+            // Whether its commits wait for the caches was settled by the database that was followed at its login.
+            if now.is_some_and(|it| !it.is_at(self.server) || it.database != self.server.database) {
+                return true;
+            }
+            self.address_checked = catalog.version;
+        }
+        self.freshness().is_left_behind()
     }
 
     pub(super) async fn await_owed(&mut self) {

@@ -362,6 +362,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             }
             self.check_address()?;
             let mut taken = self.take_replies();
+            self.confirm_commits().await?;
             if let Some(held) =
                 self.holding.result.take().filter(|_| taken.is_ok() && self.holding.owed.is_some())
             {
@@ -653,7 +654,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                 Reply::Hide => self.replies.is_dropping = true,
                 Reply::Ready(finished) => {
                     let held = self.lone_result(&finished);
-                    self.finish(finished, start)?;
+                    self.finish(finished, start);
                     self.holding.result = held.map(|it| it.at(start..self.out.0.len()));
                     start_of_reply = None;
                 }
@@ -675,7 +676,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             self.mind_silence(true);
         }
         if let Some(committed) = self.talk.take_early_commit() {
-            self.acknowledge(committed, start_of_reply.unwrap_or(self.out.0.len()))?;
+            self.acknowledge(committed, start_of_reply.unwrap_or(self.out.0.len()));
         }
         if self.talk.take_early_result() && self.reader.is_monotonic() {
             self.owe_what_is_shown();
@@ -696,7 +697,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     }
 
     /// Its reply has added to the output from `start` on.
-    fn finish(&mut self, finished: Finished, start: usize) -> Result<(), Ended> {
+    fn finish(&mut self, finished: Finished, start: usize) {
         let was_monotonic = self.reader.is_monotonic();
         self.reader.note(&finished);
         let is_monotonic = was_monotonic || self.reader.is_monotonic();
@@ -711,19 +712,18 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             self.seen = freshness.floor();
             freshness.count_result();
         }
-        self.acknowledge(if finished.is_void { Effects::default() } else { committed }, start)?;
+        self.acknowledge(if finished.is_void { Effects::default() } else { committed }, start);
         if effects.reads && is_monotonic && !finished.is_void {
             self.owe_what_is_shown();
         }
         if has_said_commit && !self.put_off.is_empty() {
             self.committing = Some(has_failed);
-            return Ok(());
+            return;
         }
         if !self.talk.in_upstream_block() {
             self.put_off.clear();
         }
         self.ready(has_failed);
-        Ok(())
     }
 
     /// Ends the reply to a batch, unless that was only a piece of a script.

@@ -8,7 +8,6 @@ use std::task::Poll;
 use std::time::Duration;
 
 use tokio::time::{Instant, timeout_at};
-use tributary_value::{SqlError, SqlState};
 
 use super::buffers::{poll_drain, size_of_message};
 use super::conversation::Turn;
@@ -127,31 +126,6 @@ impl<C: Client> RelayedSession<'_, C> {
             }
     }
 
-    /// Ends a session whose server is no longer the one that is followed. Nobody else would see its writes,
-    /// so it may neither send another nor be told of one.
-    pub(super) fn check_address(&mut self) -> Result<(), Ended> {
-        let cluster = &self.shared().cluster;
-        if self.freshness().is_left_behind() {
-            return Err(self.end_for_a_move());
-        } else if self.address_checked == cluster.catalog_version() {
-            return Ok(());
-        }
-        let catalog = cluster.catalog();
-        catalog.upstream.iter().for_each(|it| self.talk.note_labels(it.stamp_of_labels()));
-        let now = catalog.upstream.as_ref().map(|upstream| &upstream.server);
-        // Whether its commits wait for the caches was settled by the database that was followed at its login.
-        if now.is_none_or(|now| now.is_at(self.server) && now.database == self.server.database) {
-            self.address_checked = catalog.version;
-            return Ok(());
-        }
-        Err(self.end_for_a_move())
-    }
-
-    fn end_for_a_move(&mut self) -> Ended {
-        let message = "the cluster has been given another address for PostgreSQL";
-        self.end_for(SqlError::new(SqlState::ADMIN_SHUTDOWN, message))
-    }
-
     fn next_batch(&self) -> Result<Next, Ended> {
         let (buffer, mut at, mut is_bound) = (&self.requests.buffer, 0, false);
         let mut so_far = Next::Incomplete;
@@ -266,7 +240,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 && self.shared().relaying.witness_refused.load(Relaxed) < self.last_sent_under
                 && self.freshness().do_results_wait();
             self.talk.holds_reads =
-                self.reader.is_monotonic() && self.owes_what_is_shown() && !self.refuses_writes();
+                self.reader.is_monotonic() && self.owes_what_is_shown() && !self.doubts_writes();
         }
         self.reader.close_portal();
         self.note_suspect(message);

@@ -6,6 +6,7 @@ use super::{Pair, answer, run, until};
 use crate::raw::{Raw, encode};
 
 const REFUSED: &str = "40001";
+const LONGEST_LEASE: std::time::Duration = std::time::Duration::from_millis(800);
 
 #[tokio::test]
 async fn it_relays_reads_and_no_writes_until_it_is_back_in_touch() {
@@ -32,6 +33,20 @@ async fn it_relays_reads_and_no_writes_until_it_is_back_in_touch() {
     pair.cluster.up();
     until("a write", async || write("UPDATE t SET n = 7").await.is_empty()).await;
     pair.expect_cached(&client, READ, "7").await;
+}
+
+/// The others can settle a move as soon as its lease has ended, which is well before it counts as cut off.
+#[tokio::test]
+async fn it_acknowledges_no_write_once_its_lease_has_ended() {
+    let pair = Pair::start(3).await;
+    let [writer, reader] = [pair.through(0, "app").await, pair.through(0, "app").await];
+    run(&writer, TABLE).await;
+    (1..3).for_each(|node| pair.cluster.kill(node));
+    tokio::time::sleep(LONGEST_LEASE).await;
+    let (written, read) =
+        tokio::join!(answer(&writer, "UPDATE t SET n = n"), answer(&reader, READ));
+    assert!([REFUSED, "40003"].contains(&&*written), "the write gave {written:?}");
+    assert_eq!(read, "0");
 }
 
 #[tokio::test]
