@@ -130,7 +130,7 @@ async fn expect_acknowledgement(pair: &Pair, writer: &Client) {
 
 #[tokio::test]
 async fn the_last_node_commits_while_following_and_in_a_session_that_outlives_that() {
-    let pair = Pair::start(3).await;
+    let pair = Pair::start_with(3, &super::MINORITY).await;
     let writer = pair.through(2, "app").await;
     run(&writer, TABLE).await;
     expect_acknowledgement(&pair, &writer).await;
@@ -143,6 +143,8 @@ async fn the_last_node_commits_while_following_and_in_a_session_that_outlives_th
 #[tokio::test]
 async fn the_last_node_commits_to_a_standby_that_was_promoted_without_the_rest() {
     let (mut pair, mut failover) = Failover::start(3).await;
+    pair.cluster.down();
+    succeed(pair.cluster.up_command().args(super::MINORITY));
     failover.copy(&pair);
     (0..2).for_each(|node| pair.cluster.kill(node));
     pair.postgres.stop();
