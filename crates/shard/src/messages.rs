@@ -20,6 +20,9 @@ use crate::{
     ReadFailure, Request, Selection, Sieve, Target, TenancyId, WriteResult,
 };
 
+/// How long a caller waits for the answer to a [`Read`] that is not bulky.
+pub(crate) const CALL_PATIENCE: Duration = Duration::from_millis(700);
+
 /// The bytes that `value` takes in a message or a log.
 pub(crate) fn encoded_size(value: &impl Serialize) -> usize {
     postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
@@ -90,6 +93,15 @@ pub(crate) enum Question {
 }
 
 impl Question {
+    /// How many keys it names, or one if it is of another kind.
+    pub fn keys(&self) -> usize {
+        use Question::{Index, Lookup, Places};
+        match self {
+            Lookup { ranges, .. } | Index { ranges, .. } | Places { ranges, .. } => ranges.len(),
+            _ => 1,
+        }
+    }
+
     /// Whether it is about the change log.
     pub fn is_pull(&self) -> bool {
         use Question::{Changes, Keys, Places, Portion};

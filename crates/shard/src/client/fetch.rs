@@ -2,6 +2,7 @@
 //!
 //! A local replica that has caught up is called directly. Whatever it cannot answer goes out in
 //! one message for each node, and to a further replica whenever those asked are slow or cannot help.
+//! Fills' messages go by way of the node's [line](super::lines).
 //!
 //! Invariant: a node is never asked a question that it is still working on, so hedging at most
 //! multiplies the load by the number of replicas. Its budget keeps it far below that.
@@ -18,10 +19,11 @@ use tributary_host::{CallError, Counter, Host};
 
 use super::changes::USUAL_ROOM;
 use super::cover::{Cover, Covers};
+use super::lines::{Answers, Lines};
 use super::route::time_for;
 use super::{Health, ReadClass, ReadError};
 use crate::ReadFailure;
-use crate::messages::{Answer, Question, Read, Unanswered};
+use crate::messages::{Answer, CALL_PATIENCE, Question, Read, Unanswered};
 use crate::service::Service;
 
 /// The first pause after every replica has been asked in vain. It doubles.
@@ -38,7 +40,7 @@ struct Patience {
 
 impl Patience {
     fn brief(hedge: Duration) -> Self {
-        Self { hedge, call: Duration::from_millis(700), total: Duration::from_millis(1500) }
+        Self { hedge, call: CALL_PATIENCE, total: Duration::from_millis(1500) }
     }
 }
 
@@ -73,7 +75,7 @@ struct Inquiry {
     answered: bool,
 }
 
-type Reply = (NodeId, Vec<usize>, Result<Vec<Result<Answer, Unanswered>>, CallError>);
+type Reply = (NodeId, Vec<usize>, Answers);
 
 /// Gets answers from replicas, wherever they are. It knows nothing of what the answers mean.
 pub(crate) struct Fetcher {
@@ -83,6 +85,7 @@ pub(crate) struct Fetcher {
     pub service: Arc<Service>,
     pub health: Arc<Health>,
     covers: Covers,
+    lines: Arc<Lines>,
     hedges: Counter,
 }
 
@@ -90,7 +93,8 @@ impl Fetcher {
     pub fn new(host: Host, cluster: Cluster, service: Arc<Service>, health: Arc<Health>) -> Self {
         let help = "Reads repeated at a second replica because the first was slow.";
         let hedges = host.metrics().counter("tributary_hedges_total", help);
-        Self { host, cluster, service, health, covers: Covers::default(), hedges }
+        let lines = Lines::new(host.clone());
+        Self { host, cluster, service, health, covers: Covers::default(), lines, hedges }
     }
 
     pub(super) fn cover(&self) -> Arc<Cover> {
@@ -138,6 +142,7 @@ impl Fetcher {
         let (me, membership) = (self.cluster.node_id(), &cover.membership);
         let replicas = &membership.shard(inquiry.shard)?.replication.replicas;
         let candidates = replicas.iter().copied().filter(|node| !inquiry.asked.contains(node));
+        let patience = self.health.patience();
         candidates.min_by_key(|&node| {
             let member = membership.node(node);
             let state = member.map(|member| member.state);
@@ -146,7 +151,8 @@ impl Fetcher {
                 || !self.cluster.is_present(node)
                 || member.is_some_and(|member| self.health.is_suspect(&member.address));
             let health = (!membership.is_live(node), suspect, state != Some(NodeState::Up));
-            (health, node != me, !cover.prefers(inquiry.shard, node), order)
+            let is_jammed = member.is_some_and(|it| self.lines.is_jammed(&it.address, patience));
+            (health, is_jammed, node != me, !cover.prefers(inquiry.shard, node), order)
         })
     }
 }
@@ -300,7 +306,12 @@ impl Search<'_> {
                 .left_future();
         }
         let membership = fetcher.cluster.membership();
-        let call = membership.address(node).map(|to| fetcher.host.call(to, read, patience.call));
+        let call = membership.address(node).map(|to| match read.class {
+            ReadClass::Fill if patience.call == CALL_PATIENCE => {
+                fetcher.lines.ask(to, read.questions).left_future()
+            }
+            _ => fetcher.host.call(to, read, patience.call).right_future(),
+        });
         let reply = async move {
             match call {
                 Some(call) => (node, inquiries, call.await),

@@ -25,6 +25,7 @@ mod fetch;
 mod gather;
 mod haul;
 mod health;
+mod lines;
 mod locks;
 mod lookup;
 mod mirror;

@@ -18,6 +18,10 @@
 //! the rest wait for half a second first. Everything that waits here is a client's statement or holds a
 //! place for a peer's call, which bounds the queue.
 //!
+//! A call for a peer's fill outranks all of that, since the fill has been let in by its own node, and this replica may
+//! be serving every node's misses. Such calls have slices of their own, between which hits get a round. Their
+//! callers [bound them](crate::client), so one is refused only once its caller has given up.
+//!
 //! A resident key that has to be filled after all is *owed* its answer. Such fills have a turnstile
 //! and places of their own, for which they wait as long as it takes.
 //!
@@ -35,6 +39,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tributary_host::workers::go_last;
 use tributary_host::{Counter, Host};
 
+use crate::messages::CALL_PATIENCE;
 use crate::{Health, ReadError};
 
 /// For each thread. It is long enough that ordinary bursts of misses do not wait.
@@ -64,7 +69,7 @@ const LONG_PATIENCE: Duration = Duration::from_millis(250);
 
 /// Beyond this many at once, fills are refused.
 const MOST_FILLS: usize = 512;
-/// Beyond this many at once, peers' calls are refused, unless they are for maintenance.
+/// Beyond this many at once, peers' calls for uncached statements are refused.
 const MOST_CALLS: usize = 2048;
 /// A fill is *wide* if it makes this many calls. Its work falls on other nodes, whose load this one
 /// cannot see. So each thread has only so many such calls going, and further fills wait a while.
@@ -83,7 +88,7 @@ const LONGEST_REST: Duration = Duration::from_secs(8);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Worth {
     OneRead,
-    /// It fills a key that is much in demand, or is part of a fill that has begun. Refusing
+    /// It fills a key that is much in demand. Refusing
     /// it would only add to the load, so it has a turnstile of its own and is never refused early.
     ManyReads,
     /// It costs no more than making it wait would.
@@ -93,8 +98,10 @@ pub enum Worth {
 /// What asks to be let in.
 #[derive(Clone, Copy)]
 pub enum Work<'a> {
-    /// A client's uncached statement, or a peer's call.
+    /// An uncached statement, or a peer's call for one.
     Read(Worth),
+    /// A call for a peer's fill.
+    Peer,
     Fill(Worth, Calls<'a>),
     /// The fill of a key that is resident, but not at the epoch that its reader needs.
     Owed(Worth, Calls<'a>),
@@ -122,6 +129,9 @@ pub struct Admission {
     places: Places,
     owed_turnstile: Semaphore,
     owed_places: Places,
+    /// Nanoseconds of the peers' slice that are used up.
+    spent_on_peers: AtomicU64,
+    peers_turnstile: Semaphore,
     calls: Arc<Semaphore>,
     shed: Counter,
 }
@@ -152,6 +162,8 @@ impl Admission {
             places: Places::new(host.threads()),
             owed_turnstile: Semaphore::new(TURNS as usize * host.threads()),
             owed_places: Places::new(host.threads()),
+            spent_on_peers: AtomicU64::new(0),
+            peers_turnstile: Semaphore::new(host.threads()),
             calls: Arc::new(Semaphore::new(MOST_CALLS)),
             shed: host.metrics().counter("tributary_shed_reads_total", help),
             host,
@@ -164,34 +176,64 @@ impl Admission {
         work: Work<'_>,
         task: impl Future<Output = T>,
     ) -> Result<T, ReadError> {
-        let (Work::Read(worth) | Work::Fill(worth, _) | Work::Owed(worth, _)) = work;
         let refuse = || {
             self.shed.increment();
             ReadError::Overloaded
         };
-        if worth != Worth::Trifle && self.must_wait() {
-            match work {
-                Work::Owed(..) => Box::pin(self.wait_owed_turn()).await,
-                _ => Box::pin(self.wait_turn(worth)).await.ok_or_else(refuse)?,
+        let is_trifle = matches!(
+            work,
+            Work::Read(Worth::Trifle) | Work::Fill(Worth::Trifle, _) | Work::Owed(Worth::Trifle, _)
+        );
+        match work {
+            Work::Peer if self.is_peers_slice_over() => {
+                let turn = Box::pin(timeout(CALL_PATIENCE, self.wait_peers_turn()));
+                turn.await.map_err(|_| refuse())?
+            }
+            Work::Peer => {}
+            _ if is_trifle || !self.must_wait() => {}
+            Work::Owed(..) => Box::pin(self.wait_owed_turn()).await,
+            Work::Read(worth) | Work::Fill(worth, _) => {
+                Box::pin(self.wait_turn(worth)).await.ok_or_else(refuse)?
             }
         }
         let _places = match work {
-            Work::Read(_) => None,
+            Work::Read(_) | Work::Peer => None,
             Work::Fill(_, calls) => Some(self.places_for_fill(calls).await.ok_or_else(refuse)?),
             Work::Owed(_, calls) => Box::pin(self.places_for_owed(calls)).await,
         };
-        if worth == Worth::Trifle {
+        if is_trifle {
             return Ok(task.await);
         }
-        self.charge(self.host.hidden_work());
+        // What peers take also counts against this node's own fills, which therefore give way.
+        let charge = |time: Duration| {
+            if matches!(work, Work::Peer) {
+                self.spent_on_peers.fetch_add(time.as_nanos() as u64, Relaxed);
+            }
+            self.charge(time);
+        };
+        charge(self.host.hidden_work());
         let mut task = pin!(task);
         let timed = poll_fn(|context| {
             let started = Instant::now();
             let poll = task.as_mut().poll(context);
-            self.charge(started.elapsed());
+            charge(started.elapsed());
             poll
         });
         Ok(timed.await)
+    }
+
+    /// Lets hits have a round, unless another call has just done so.
+    async fn wait_peers_turn(&self) {
+        let _permit = self.peers_turnstile.acquire().await;
+        if self.is_peers_slice_over() {
+            tokio::task::yield_now().await;
+            self.show_hidden_work().await;
+            self.spent_on_peers.store(0, Relaxed);
+        }
+    }
+
+    fn is_peers_slice_over(&self) -> bool {
+        Duration::from_nanos(self.spent_on_peers.load(Relaxed)) >= SHORT_SLICE * self.threads
     }
 
     /// A place for a peer's call, to be taken before it is given a task.
@@ -306,11 +348,15 @@ impl Admission {
     }
 
     async fn take_turn(&self) {
-        // Nothing else would make a simulation's clock show the time that work has taken.
+        self.show_hidden_work().await;
+        self.start_slice();
+    }
+
+    /// Nothing else would make a simulation's clock show the time that work has taken.
+    async fn show_hidden_work(&self) {
         if !self.host.hidden_work().is_zero() {
             sleep(self.host.hidden_work()).await;
         }
-        self.start_slice();
     }
 
     fn start_slice(&self) {

@@ -10,6 +10,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -24,6 +25,8 @@ use crate::{ReadClass, ReadFailure, Reader, Status};
 
 /// How long a call waits for a replica that is just behind.
 const CATCH_UP: Duration = Duration::from_millis(25);
+/// So many keys take less time to look up than to hand to another thread.
+const FEW_KEYS: usize = 4;
 /// About a millisecond of a scan, for which the thread does nothing else.
 const PAGE_ROWS: usize = 1024;
 /// How many threads may be waiting for the disk, for maintenance and for all else. Each holds some
@@ -183,29 +186,33 @@ impl Service {
     }
 
     pub(super) fn on_read(self: &Arc<Self>, read: Read, responder: Responder<Read>) {
-        let (count, may_shed) = (read.questions.len(), read.class != ReadClass::Maintenance);
+        let count = read.questions.len();
         let shed = move || (0..count).map(|_| Err(Unanswered::Overloaded)).collect();
-        let permit = may_shed.then(|| self.admission.place_for_call());
-        if let Some(None) = permit {
-            return responder.reply(shed());
-        }
-        // A task of its own, so that one connection's reads are spread over the threads.
+        let (work, place) = match read.class {
+            ReadClass::Maintenance => (None, None),
+            ReadClass::Fill => (Some(Work::Peer), None),
+            ReadClass::Uncached => match self.admission.place_for_call() {
+                None => return responder.reply(shed()),
+                place => (Some(Work::Read(Worth::OneRead)), place),
+            },
+        };
+        let keys: usize = read.questions.iter().map(|(_, question)| question.keys()).sum();
+        let is_brief = read.class == ReadClass::Fill && keys <= FEW_KEYS && !read.is_bulky();
         let service = self.clone();
-        // A fill was let in by the node that makes it. To refuse one of its calls would waste all
-        // the others, and if each node refused a few, no wide fill would ever end.
-        let worth = if read.class == ReadClass::Fill { Worth::ManyReads } else { Worth::OneRead };
-        self.host.spawn(async move {
+        let mut task = Box::pin(async move {
             let answering = service.answer_all(&read);
-            responder.reply(match may_shed {
-                true => service
-                    .admission
-                    .run(Work::Read(worth), answering)
-                    .await
-                    .unwrap_or_else(|_| shed()),
-                false => answering.await,
+            responder.reply(match work {
+                Some(work) => {
+                    service.admission.run(work, answering).await.unwrap_or_else(|_| shed())
+                }
+                None => answering.await,
             });
-            drop(permit);
+            drop(place);
         });
+        // A task of its own spreads one connection's reads over the threads.
+        if !is_brief || (&mut task).now_or_never().is_none() {
+            self.host.spawn(task);
+        }
     }
 
     /// For this node's own questions, which it could not answer at once. They belong to work that has

@@ -2,6 +2,7 @@
 
 mod audit;
 mod bank;
+mod crushes;
 mod faults;
 mod large_writes;
 mod lock_faults;
