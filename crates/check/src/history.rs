@@ -97,6 +97,13 @@ pub struct Call {
     pub reply: Reply,
 }
 
+impl Call {
+    /// Whether no node of the cluster answered it, but the PostgreSQL that it follows, or a restored backup.
+    pub fn bypasses(&self) -> bool {
+        self.node == 0
+    }
+}
+
 /// What keeps the clients of `--locks` apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Exclusion {

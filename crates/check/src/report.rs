@@ -48,7 +48,7 @@ const PROMISES: [(Promise, &str); 29] = [
     (Promise::Forward, "a session never goes backwards"),
     (Promise::OwnWrites, "a session sees its own writes"),
     (Promise::Tokens, "a token carries a session"),
-    (Promise::Pools, "any read shows every acknowledged write"),
+    (Promise::Pools, "any read shows all that any session was told"),
     (Promise::Isolated, "transactions get the isolation they ask for"),
     (Promise::Locks, "one holder, and contention is no error"),
     (Promise::Unique, "UNIQUE holds, and a sequence never repeats"),

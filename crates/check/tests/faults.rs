@@ -237,6 +237,7 @@ catches! {
     catches_a_node_that_needs_no_lease: "lease-never-runs-out" under "isolate" breaks "Pools",
     catches_untold_tables: "pending-tables-untold" under "none --follow" breaks "Forward",
     catches_an_old_announcement: "snapshot-ignored" under "none --follow" breaks "Forward",
+    catches_a_pool_for_which_nobody_waits: "nobody-waits" under "none --follow" breaks "Pools",
     catches_stale_caches: "maintenance-delayed" under "none" breaks "Fresh",
     catches_blocked_hits: "hit-waits-for-eviction" under "none" breaks "Resident",
     catches_a_holder_with_no_lease: "holder-ignores-lease" under "isolate" breaks "Sequences",

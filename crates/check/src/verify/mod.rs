@@ -9,6 +9,7 @@ mod ending;
 mod handles;
 mod kin;
 mod locks;
+mod pools;
 mod reads;
 mod scrolls;
 #[cfg(test)]

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use super::History;
 use super::answers::{Answers, Share};
+use super::pools::Pool;
 use super::writes::{Line, Version, Writes, counted};
 use crate::history::{Call, Micros, Reply, Request, Route, SECOND, Span, seconds};
 use crate::model::archive::{FIRST_SCROLLS, MIGRATION_COUNTER, PEGS, SWEEP_COUNTER, heap_rows};
@@ -55,6 +56,8 @@ impl Knowledge {
 struct Sighting {
     line: Line,
     oldest: Version,
+    /// The oldest for one who knows only the reply, and nothing of its session or its tokens.
+    evident: Version,
     newest: Version,
 }
 
@@ -71,7 +74,7 @@ pub fn check(history: &History, writes: &Writes, report: &mut Report) -> Misses 
     let mut sessions = BTreeMap::<u64, Knowledge>::new();
     let mut tokens = BTreeMap::<&str, Knowledge>::new();
     let mut misses = Misses::new();
-    let mut wide = Vec::new();
+    let (mut wide, mut pool) = (Vec::new(), Pool::default());
     let watched = history.calls().find_map(watched_counter);
     for call in history.calls() {
         let session = sessions.entry(call.session).or_default();
@@ -103,10 +106,15 @@ pub fn check(history: &History, writes: &Writes, report: &mut Report) -> Misses 
                     Ok(sightings) => {
                         // A snapshot need only be fresh as of its start.
                         let asked = session.snapshot_began.unwrap_or(call.span.start);
-                        // A write that goes straight to a PostgreSQL waits for no cache.
-                        if !call.may_be_stale && history.bulk_rows.is_none() {
-                            check_pool(call, asked, &sightings, writes, report);
+                        let objection = |seen: &Sighting| {
+                            pool.objection((history, writes), asked, (seen.line, seen.newest))
+                        };
+                        if !call.may_be_stale
+                            && let Some(why) = sightings.iter().find_map(objection)
+                        {
+                            report.blame(Promise::Pools, call, why);
                         }
+                        sightings.iter().for_each(|it| pool.note_read(call, it.line, it.evident));
                         let asked = Span { start: asked, end: asked };
                         for seen in sightings.iter().filter(|_| route != Route::Uncached) {
                             misses.entry(seen.line).or_default().push((asked, seen.newest));
@@ -122,22 +130,15 @@ pub fn check(history: &History, writes: &Writes, report: &mut Report) -> Misses 
                     }
                 }
             }
-            _ => judge.wrote(call, session),
+            _ => {
+                judge.wrote(call, session);
+                pool.note_write(call, writes);
+            }
         }
     }
     check_forks(&wide, writes, report);
     report.measure(Promise::Forward, format!("{} sessions", sessions.len()));
     misses
-}
-
-/// Whoever wrote it, on whichever node, and with no token.
-fn check_pool(call: &Call, asked: Micros, seen: &[Sighting], writes: &Writes, report: &mut Report) {
-    let least = |line| writes.line(line).settled_before(asked);
-    if let Some(&Sighting { line, newest, .. }) = seen.iter().find(|it| it.newest < least(it.line))
-    {
-        let why = format!("it shows {line:?} at {newest}, and {} was acknowledged", least(line));
-        report.blame(Promise::Pools, call, why);
-    }
 }
 
 fn watched_counter(call: &Call) -> Option<Line> {
@@ -245,7 +246,7 @@ impl Judge<'_> {
             return Err((Promise::Once, why));
         }
         self.check_floor(call, line, at, session)?;
-        Ok(Sighting { line, oldest: at, newest: at })
+        Ok(Sighting { line, oldest: at, evident: at, newest: at })
     }
 
     fn forum(
@@ -279,7 +280,10 @@ impl Judge<'_> {
         };
         self.check_floor(call, line, newest, session)?;
         let least = session.of(line).0.max(timeline.settled_before(session.frontier));
-        Ok(Sighting { line, oldest: share.oldest(least.min(newest)).unwrap_or(newest), newest })
+        let common = timeline.settled_before(call.span.start.saturating_sub(SECOND));
+        let [oldest, evident] =
+            [least, common].map(|least| share.oldest(least.min(newest)).unwrap_or(newest));
+        Ok(Sighting { line, oldest, evident, newest })
     }
 
     fn check_floor(

@@ -562,6 +562,59 @@ fn a_read_must_show_what_another_session_was_told_unless_it_may_be_stale() {
 }
 
 #[test]
+fn a_read_must_show_what_a_read_on_another_session_has_shown() {
+    for (may_be_stale, overlaps, broken) in
+        [(false, false, &[Promise::Pools][..]), (false, true, &[]), (true, false, &[])]
+    {
+        breaks(broken, |story| {
+            story.increment(Reply::Unknown);
+            story.read(1, Shape::Counter.of(0), vec![vec![1]]).may_be_stale = may_be_stale;
+            let later = story.read(2, Shape::Counter.of(0), vec![vec![0]]);
+            later.may_be_stale = false;
+            later.span.start -= if overlaps { TICK / 2 } else { 0 };
+        });
+    }
+}
+
+#[test]
+fn a_session_may_read_its_local_commit_before_a_pool_does() {
+    breaks(&[], |story| {
+        let Request::Write { local, .. } =
+            &mut story.write(1, &[rename(0, 100)], Reply::Done).request
+        else {
+            unreachable!()
+        };
+        *local = true;
+        story.read(1, NAMES, names(&[(0, 100)])).may_be_stale = false;
+        story.call(1, Request::ShowToken, Reply::Token("t".into()));
+        story.call(3, Request::SetToken("t".into()), Reply::Done);
+        story.read(3, Shape::VoteCount.of(0), vec![vec![0, NULL]]).may_be_stale = false;
+        story.read(2, NAMES, names(&[])).may_be_stale = false;
+    });
+}
+
+#[test]
+fn in_front_of_a_postgresql_a_pool_must_show_whatever_a_node_has_told() {
+    const STRAIGHT: usize = 0;
+    for (writer, reader, broken) in [
+        (1, None, &[Promise::Pools][..]),
+        (STRAIGHT, None, &[]),
+        (STRAIGHT, Some(STRAIGHT), &[]),
+        (STRAIGHT, Some(2), &[Promise::Pools]),
+    ] {
+        breaks(broken, |story| {
+            story.events.push(Event::Follows { bulk_rows: 1 });
+            story.increment(value(1)).node = writer;
+            if let Some(node) = reader {
+                let read = story.read(1, Shape::Counter.of(0), vec![vec![1]]);
+                (read.node, read.may_be_stale) = (node, false);
+            }
+            story.read(2, Shape::Counter.of(0), vec![vec![0]]).may_be_stale = false;
+        });
+    }
+}
+
+#[test]
 fn a_sequence_rises_from_each_draw_to_any_that_begins_after_it() {
     let draws = |numbers: &'static [&[i64]], overlap: bool| {
         move |story: &mut Story| {
