@@ -16,6 +16,7 @@ mod records;
 pub(crate) mod service;
 mod stragglers;
 mod transactions;
+mod voter;
 
 use crate::ids::SEQUENCER as GROUP;
 

@@ -18,7 +18,6 @@ use tributary_host::{AbortHandle, Address, Host, Lane, Message, Responder};
 use tributary_replica::{EntryId, Group, Machine, Obstacle, Postmark, Replicas, Status};
 use tributary_store::{Batch, KeyRange, Store};
 
-use super::GROUP;
 use super::command::{Answer, Applied, CLOCK_LEASE, Command, Orders, Rebuilt, Request};
 use super::inquest::{Inquest, Verdict};
 use super::leader::Leader;
@@ -26,7 +25,8 @@ use super::ledger::{Ledger, stored_frames};
 use super::local::Local;
 use super::policy::Policy;
 use super::rebuild::{absorb, skips_after_loss};
-use crate::lease::register::{Extend, Extension, Ground, Plea, Register, Roll, Settled};
+use super::{GROUP, voter};
+use crate::lease::register::Register;
 use crate::relay::HEARTBEAT;
 use crate::relay::messages::{Attendance, Parcel};
 use crate::state::State;
@@ -170,7 +170,7 @@ pub struct Sequencer {
     pub(crate) witness: Witness,
     /// The latest that this node has sent.
     pub(crate) last_ticket: Mutex<Ticket>,
-    leases: Mutex<Register>,
+    pub(super) leases: Mutex<Register>,
     /// The index of the replica's last entry that the ledger has.
     applied: Arc<AtomicU64>,
     /// No later epoch is given out. An election commits whatever ends the winner's log, and only
@@ -232,32 +232,8 @@ impl Sequencer {
         host.on_request(move |_, request: Recollect, responder| {
             responder.reply(request.answer(this.node().as_deref()));
         });
-        let this = sequencer.clone();
-        host.on_request(move |_, roll: Roll, responder| {
-            let note = |status| this.leases.lock().note(roll, &status, Instant::now());
-            responder.reply(this.replica().map(|group| group.status()).and_then(note));
-        });
-        let this = sequencer.clone();
-        host.on_request(move |_, Settled(epoch), responder| {
-            responder.reply(this.note_settled(epoch));
-        });
-        let this = sequencer.clone();
-        host.on_request(move |_, Extend(pleas), responder| {
-            responder.reply(this.extend_leases(&pleas));
-        });
+        voter::serve(&host, &sequencer);
         sequencer
-    }
-
-    /// `None` unless this node is a voter, and knows who may hold one.
-    pub(crate) fn extend_leases(&self, pleas: &[Plea]) -> Option<Extension> {
-        let status = self.replica()?.status();
-        self.leases.lock().extend(pleas, &status, Instant::now())
-    }
-
-    /// `None` unless this node is a voter, and knows what it may have forgotten.
-    pub(crate) fn note_settled(&self, epoch: Epoch) -> Option<Ground> {
-        let status = self.replica()?.status();
-        self.leases.lock().ground(epoch, &status)
     }
 
     /// Tries each voter once.

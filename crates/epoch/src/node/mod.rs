@@ -7,124 +7,43 @@
 //! `newest` names it, and `newest` names it before the floor does. The floor reaches an epoch before
 //! `settled` does, and `shown` does before it is reported done.
 
+mod frames;
+mod root;
+mod shared;
+
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use arc_swap::ArcSwap;
-use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep_until};
-use tributary_host::watch;
 use tributary_host::workers::wake_at;
-use tributary_host::{Address, Bug, Counter, Histogram, Host};
-use tributary_replica::Postmark;
+use tributary_host::{Address, Counter, Histogram, Host};
 
+pub(crate) use self::frames::Gap;
+use self::shared::{Shared, Watermark};
+use crate::lease::Lease;
 use crate::lease::catalogs::Replaced;
-use crate::lease::holders::{self, Holders};
-use crate::lease::register::{Note, Roll};
-use crate::lease::{Lease, motion};
+use crate::lease::holders::Holders;
 use crate::line::Line;
 use crate::questions::Questions;
-use crate::relay::messages::{Down, NodeSet, Parcel, Pulse, Up};
-use crate::relay::{Bundle, CUT_OFF, HEARTBEAT, Output, Relay};
+use crate::relay::messages::{NodeSet, Parcel, Pulse, Up};
+use crate::relay::{CUT_OFF, HEARTBEAT, Output, Relay};
 use crate::revocations::Revocations;
 use crate::root_clock::RootClock;
-use crate::sequencer::local::Local;
 use crate::sequencer::service::Sequencer;
 use crate::slowness::{Judge, Reproach};
 use crate::state::State;
 use crate::stoppage::Standstills;
-use crate::timeline::{Frames, Timeline};
+use crate::timeline::Timeline;
 use crate::touched::TouchTable;
 use crate::waits::{Stopwatch, Waits};
 use crate::{
     ClusterTime, Config, Epoch, Frame, Membership, NodeId, Outcome, Schema, ShardId, TransactionId,
 };
-
-/// Frames that arrive ahead of a gap are kept, up to this many.
-const MAX_EARLY: usize = 64;
-/// After catching up by more frames than this, children are left to fetch what they lack.
-const MAX_FORWARDED: usize = 16;
-
-/// An epoch that only rises, and can be waited for.
-#[derive(Default)]
-pub(crate) struct Watermark {
-    epoch: AtomicU64,
-    risen: Notify,
-}
-
-impl Watermark {
-    pub fn get(&self) -> Epoch {
-        Epoch(self.epoch.load(Ordering::Acquire))
-    }
-
-    fn raise(&self, epoch: Epoch) {
-        if epoch > self.get() {
-            self.epoch.store(epoch.0, Ordering::Release);
-            self.risen.notify_waiters();
-        }
-    }
-
-    /// Tries `check` now, and after each rise.
-    pub async fn until<T>(&self, mut check: impl FnMut() -> Option<T>) -> T {
-        loop {
-            let risen = self.risen.notified();
-            if let Some(found) = check() {
-                return found;
-            }
-            risen.await;
-        }
-    }
-
-    pub async fn reach(&self, epoch: Epoch) {
-        if self.get() < epoch {
-            self.until(|| (self.get() >= epoch).then_some(())).await;
-        }
-    }
-}
-
-/// A snapshot that is read without a lock, and can be watched.
-pub(crate) struct Shared<T> {
-    pub current: ArcSwap<T>,
-    pub watchers: watch::Sender<Arc<T>>,
-}
-
-impl<T> Shared<T> {
-    fn new(value: &Arc<T>) -> Shared<T> {
-        Shared { current: ArcSwap::new(value.clone()), watchers: watch::Sender::new(value.clone()) }
-    }
-
-    /// Returns whether it changed. Watchers hear only from [`Shared::notify`].
-    fn set(&self, value: &Arc<T>) -> bool {
-        let changed = !Arc::ptr_eq(&self.current.load(), value);
-        if changed {
-            self.current.store(value.clone());
-        }
-        changed
-    }
-
-    fn notify(&self) {
-        self.watchers.send_replace(self.current.load_full());
-    }
-}
-
-/// Epochs that another node has and this one lacks.
-#[derive(Clone)]
-pub(crate) struct Gap {
-    pub peer: Address,
-    pub through: Epoch,
-    since: Instant,
-}
-
-impl Gap {
-    /// Whether this is more than a frame that is still on its way.
-    pub fn is_old(&self) -> bool {
-        self.since.elapsed() > CUT_OFF / 2
-    }
-}
 
 struct Core {
     relay: Relay,
@@ -316,38 +235,6 @@ impl Node {
         result
     }
 
-    /// For the root. `news` is what the voters were last meant to be told.
-    fn settle(&self, core: &mut Core, news: Option<holders::News>, now: Instant) {
-        let Core { relay, holders: Some(holders), stopwatch, .. } = core else { return };
-        let (shown, timeline) = (holders.settle(now), self.timeline.read());
-        stopwatch.note_shown(shown, &timeline, &self.waits, now);
-        let arrived = timeline.arrival(shown.next());
-        drop(timeline);
-        let membership = self.membership.current.load();
-        if self.host.has_bug(Bug::LeaseForgottenWithNode) {
-            holders.keep_only(|node| membership.node(node).is_some());
-        }
-        let patience = holders::patience(&membership, relay.is_busy());
-        for node in holders.strike_off(&membership, (arrived, patience), now) {
-            tracing::info!(node = node.0, "ending a lease, so that writes go on without the node");
-            self.struck_off.increment();
-        }
-        holders.tell_voters(|epoch, voters| {
-            let is_made = motion::suits(self, voters)
-                && relay.can_move(voters)
-                && motion::make(self, epoch, voters);
-            if is_made {
-                relay.make_motion(epoch, voters, now);
-            }
-            is_made
-        });
-        relay.settle(holders.agreed(), now);
-        if Some(holders.news()) != news {
-            self.roll_changed.notify_one();
-        }
-        self.flush(core, now);
-    }
-
     /// Returns whether there is a new path to the sequencer.
     fn flush(&self, Core { relay, holders, .. }: &mut Core, now: Instant) -> bool {
         self.raise_floor(relay.settled());
@@ -437,26 +324,6 @@ impl Node {
         Epoch(self.shown.load(Ordering::Acquire)).max(self.floor())
     }
 
-    /// What the root tells the voters, and when it should next do so.
-    pub fn roll(&self) -> Option<(Roll, Instant)> {
-        self.act(|_, _| ());
-        let core = self.core.lock();
-        let holders = core.holders.as_ref().filter(|_| core.relay.is_leading())?;
-        let roll = holders.roll(self.newest.get(), &self.membership.current.load());
-        Some((roll, holders.next_call(Instant::now())))
-    }
-
-    pub fn take_note(&self, voter: Address, roll: &Roll, note: Note) {
-        self.act(|core, now| {
-            let Some(holders) = &mut core.holders else { return };
-            // Every voter hears every plea, so the root's own word will do.
-            if voter == *self.host.address() && holders.set_aside(&note.aside) {
-                self.sequencer.take_parcels(vec![Parcel::Aside(note.aside.clone())], now);
-            }
-            holders.take_note(voter, roll, note, now);
-        });
-    }
-
     /// Ends once a later root than the present one has made an epoch.
     pub fn next_root(&self) -> impl Future<Output = ()> {
         let term = self.pulse().term;
@@ -508,151 +375,6 @@ impl Node {
             let repeats = line.repeats(self.timeline.read().state(), slack, rerouted, now);
             repeats.into_iter().for_each(|it| relay.send(it, now));
         }
-    }
-
-    fn on_down(&self, from: &Address, down: Down) {
-        self.act(|core, now| {
-            let theirs = Postmark { time: down.newest.0, history: down.history };
-            if down.newest <= self.newest.get()
-                && !self.timeline.read().state().descends_from(theirs)
-            {
-                return self.fork_found.notify_one();
-            }
-            let fresh = core.relay.hear(&down, now);
-            self.receive(core, down.frames, fresh, now);
-            if let Some(epoch) = down.motion.filter(|it| *it > core.relay.pulse().settled)
-                && down.pulse.term == core.relay.pulse().term
-                && motion::second(self, from, epoch)
-            {
-                core.relay.second(epoch, now);
-            }
-            if !core.relay.expects(self.newest.get().next(), down.from, &down.in_transit) {
-                self.note_gap(core, from, down.newest, now);
-            }
-        });
-    }
-
-    /// Takes frames that were fetched to fill a gap.
-    pub fn fill(&self, frames: Frames) {
-        self.act(|core, now| self.receive(core, frames.into(), false, now));
-    }
-
-    fn note_gap(&self, core: &mut Core, peer: &Address, through: Epoch, now: Instant) {
-        if through > self.newest.get() && core.gap.as_ref().is_none_or(|it| it.through <= through) {
-            let since = core.gap.as_ref().map_or(now, |gap| gap.since);
-            core.gap = Some(Gap { peer: peer.clone(), through, since });
-            self.gap_found.notify_one();
-        }
-    }
-
-    fn receive(&self, core: &mut Core, bundle: Bundle, new_pulse: bool, now: Instant) {
-        let mut applied = Vec::new();
-        for frame in bundle.frames() {
-            core.early.insert(frame.epoch, frame.clone());
-            self.apply_early(core, &mut applied, now);
-            if core.early.len() > MAX_EARLY {
-                core.early.pop_first();
-            }
-        }
-        if new_pulse || !applied.is_empty() {
-            self.pass_on(core, applied, bundle, now);
-        }
-    }
-
-    fn apply_early(&self, core: &mut Core, applied: &mut Frames, now: Instant) {
-        while let Some(next) = core.early.first_entry() {
-            let wanted = self.newest.get().next();
-            if *next.key() > wanted {
-                return;
-            }
-            let frame = next.remove();
-            if frame.epoch < wanted {
-                continue;
-            }
-            if !self.timeline.read().state().leads_to(&frame) {
-                return self.turn_down(core);
-            }
-            self.apply(core, &frame, now);
-            applied.push(frame);
-        }
-    }
-
-    /// Whoever made this node think that it had a gap is of another history.
-    fn turn_down(&self, core: &mut Core) {
-        core.gap = None;
-        self.fork_found.notify_one();
-    }
-
-    fn pass_on(&self, core: &mut Core, mut frames: Frames, received: Bundle, now: Instant) {
-        core.gap.take_if(|gap| gap.through <= self.newest.get());
-        frames.drain(..frames.len().saturating_sub(MAX_FORWARDED));
-        core.relay.advance(self.timeline.read().state(), received.of(frames), now);
-    }
-
-    fn apply(&self, core: &Core, frame: &Arc<Frame>, now: Instant) {
-        self.touched.note(frame, now);
-        let mut timeline = self.timeline.write();
-        timeline.push(frame, now);
-        self.sequencer.witness.note(timeline.state());
-        timeline.trim(self.settled.get(), core.relay.done(), &self.config);
-        drop(timeline);
-        if frame.is_memorable() {
-            self.memorable.notify_one();
-        }
-        self.announce_newest();
-        self.epochs.increment();
-        self.notices.add(frame.digest.notices() as u64);
-        for decision in &frame.decisions {
-            if let Some(waiter) = self.undecided.lock().remove(&decision.transaction.write()) {
-                _ = waiter.send(decision.outcome(frame.epoch));
-            }
-        }
-        let lines = frame.shards().filter_map(|shard| core.lines.get(&shard)?.upgrade());
-        lines.for_each(|line| line.wake());
-    }
-
-    fn announce_newest(&self) {
-        let timeline = self.timeline.read();
-        let state = timeline.state();
-        let old = self.schema.current.load();
-        self.revocations.note(&old.catalog, &state.schema.catalog, &state.membership);
-        self.replaced.note(&old, &state.schema);
-        let changed = (self.membership.set(&state.membership), self.schema.set(&state.schema));
-        self.catalog_version.store(state.schema.catalog.version, Ordering::Release);
-        self.newest.raise(state.epoch);
-        drop(timeline);
-        if changed.0 {
-            self.membership.notify();
-        }
-        if changed.1 {
-            self.schema.notify();
-        }
-    }
-
-    /// Skips to a later state. Whoever follows the frames finds the next one gone, and whoever
-    /// waits for a transaction is told that its outcome may have been among them.
-    pub fn resume(&self, state: State) {
-        self.act(|core, now| {
-            let epoch = state.epoch;
-            if epoch <= self.newest.get() {
-                return;
-            }
-            if !state.descends_from(self.timeline.read().state().postmark()) {
-                return self.turn_down(core);
-            }
-            self.sequencer.witness.note(&state);
-            tracing::warn!(from = self.newest.get().0, to = epoch.0, "skipping epochs");
-            self.touched.skip_to(epoch);
-            *self.timeline.write() = Timeline::new(state);
-            self.memorable.notify_one();
-            self.announce_newest();
-            self.raise_floor(epoch);
-            self.undecided.lock().clear();
-            core.lines().for_each(|line| line.wake());
-            let mut applied = Vec::new();
-            self.apply_early(core, &mut applied, now);
-            self.pass_on(core, applied, Bundle::default(), now);
-        });
     }
 
     pub fn send(&self, parcel: Parcel) {
@@ -764,63 +486,5 @@ impl Node {
         }
         voters.sort_by_key(|it| membership.node_at(it).is_none_or(|it| !membership.is_live(it.id)));
         voters
-    }
-}
-
-impl Local for Node {
-    fn steady_clock(&self) -> (u64, ClusterTime) {
-        Node::steady_clock(self)
-    }
-
-    fn id(&self) -> NodeId {
-        self.id
-    }
-
-    fn timeline(&self) -> RwLockReadGuard<'_, Timeline> {
-        self.timeline.read()
-    }
-
-    fn clock(&self) -> ClusterTime {
-        Node::clock(self)
-    }
-
-    fn is_cut_off(&self) -> bool {
-        Node::is_cut_off(self)
-    }
-
-    fn lead(
-        &self,
-        (term, newest): (u64, Epoch),
-        clock: ClusterTime,
-        everywhere: Epoch,
-        voters: Vec<Address>,
-    ) {
-        self.act(|core, now| {
-            if core.relay.lead(term, clock, everywhere, now) {
-                let (last, membership) = (core.holders.as_ref(), self.membership.current.load());
-                let settled = core.relay.pulse().settled;
-                let holders = Holders::new((term, newest), settled, last, &membership, now);
-                let holders = core.holders.insert(holders);
-                if self.host.has_bug(Bug::NewRootIgnoresLeases) {
-                    holders.keep_only(|_| false);
-                }
-            }
-            if let Some(holders) = &mut core.holders {
-                holders.follow_voters(voters);
-            }
-            self.note_gap(core, self.host.address(), newest, now);
-        });
-    }
-
-    fn resign(&self) {
-        self.act(|core, now| core.relay.resign(now));
-    }
-
-    fn publish(&self, frame: Arc<Frame>) {
-        self.act(|core, now| {
-            let epoch = frame.epoch;
-            self.receive(core, vec![frame].into(), false, now);
-            self.note_gap(core, self.host.address(), epoch, now);
-        });
     }
 }

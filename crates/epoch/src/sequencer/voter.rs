@@ -1,0 +1,42 @@
+//! Joins a voter's [register](crate::lease::register) to the network, and to its replica's word on terms and seats.
+//!
+//! Invariant: a node without an open replica answers nothing.
+
+use std::sync::Arc;
+
+use tokio::time::Instant;
+use tributary_host::Host;
+
+use super::service::Sequencer;
+use crate::Epoch;
+use crate::lease::register::{Extend, Extension, Ground, Plea, Roll, Settled};
+
+pub(super) fn serve(host: &Host, sequencer: &Arc<Sequencer>) {
+    let this = sequencer.clone();
+    host.on_request(move |_, roll: Roll, responder| {
+        let note = |status| this.leases.lock().note(roll, &status, Instant::now());
+        responder.reply(this.replica().map(|group| group.status()).and_then(note));
+    });
+    let this = sequencer.clone();
+    host.on_request(move |_, Settled(epoch), responder| {
+        responder.reply(this.note_settled(epoch));
+    });
+    let this = sequencer.clone();
+    host.on_request(move |_, Extend(pleas), responder| {
+        responder.reply(this.extend_leases(&pleas));
+    });
+}
+
+impl Sequencer {
+    /// `None` unless this node is a voter, and knows who may hold one.
+    pub(crate) fn extend_leases(&self, pleas: &[Plea]) -> Option<Extension> {
+        let status = self.replica()?.status();
+        self.leases.lock().extend(pleas, &status, Instant::now())
+    }
+
+    /// `None` unless this node is a voter, and knows what it may have forgotten.
+    pub(crate) fn note_settled(&self, epoch: Epoch) -> Option<Ground> {
+        let status = self.replica()?.status();
+        self.leases.lock().ground(epoch, &status)
+    }
+}
