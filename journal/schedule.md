@@ -14,7 +14,7 @@ Sessions keep the bound of their message, and hits, snapshots and uncached reads
 
 ## Bounds on the root's clock
 
-Each node of a busy, deep tree reads the root's clock twice a second, and keeps the earliest and the latest that it can be (`epoch/src/root_clock.rs`). Readings last 2 s, and allow for rates that differ by 0.02%.
+Each node of a busy, deep tree reads the root's clock twice a second, and keeps the earliest and the latest that it can be (`epoch/src/schedule/clock.rs`). Readings last 2 s, and allow for rates that differ by 0.02%.
 A node has no bounds while its readings disagree, or while a time daemon slews its clock, or the root's, by over 0.005%. Every simulated machine now has a clock with its own offset, and a rate within 0.005%.
 
 - We first read the clock in any deep tree. That added two messages a second to every idle node, which a test of idle cost caught.

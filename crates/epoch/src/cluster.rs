@@ -432,14 +432,14 @@ impl Cluster {
         self.node().floor()
     }
 
-    /// The newest epoch that the tree has told this node has settled, so that no later read anywhere shows less.
+    /// The newest epoch that this node has and knows to be [released](crate::schedule), so that no later read anywhere shows less.
     /// Never falls, and never passes the [floor](Self::floor). An atomic load.
     pub fn released(&self) -> Epoch {
         self.node().settled.get()
     }
 
-    /// The floor, or a later epoch that this node has reported done, be it without its
-    /// views. That may have settled, and its write been acknowledged, before this node hears so. Two atomic loads.
+    /// The floor, or a later epoch that this node has reported done, be it without its views, or has given as a
+    /// [bound](Self::bound). That may have settled, and its write been acknowledged, before this node hears so.
     pub fn shown(&self) -> Epoch {
         self.node().shown()
     }
@@ -455,12 +455,12 @@ impl Cluster {
         self.node().lease.left()
     }
 
-    /// Whether this node has for a couple of seconds had neither a lease nor the voters' word.
+    /// Whether this node has for a couple of seconds had no [bound](Self::bound), even by asking.
     pub fn is_adrift(&self) -> bool {
         self.node().lease.is_adrift()
     }
 
-    /// Every epoch that had settled this long ago is [shown](Self::shown). Zero under a lease.
+    /// Every epoch that had settled this long ago is [shown](Self::shown). Zero under a lease or a promise.
     pub fn staleness(&self) -> Duration {
         self.node().lease.staleness()
     }
@@ -495,9 +495,9 @@ impl Cluster {
         self.node().newest.reach(epoch).await;
     }
 
-    /// Waits until every node shows `epoch`, or has no [lease](Self::holds_lease) and can get none without it.
+    /// Waits until `epoch` is [released](Self::released), so that no later read anywhere shows less.
     pub async fn wait_settled(&self, epoch: Epoch) {
-        self.node().wait_settled(epoch).await;
+        self.node().settled.reach(epoch).await;
     }
 
     /// For a writer that does not wait for its own `epoch` to settle. It waits while earlier ones are

@@ -15,7 +15,8 @@
 //! | `sequencer::rebuild`, `history` | going on after the sequencer has lost its disks | `sequencer::inquest`, `witness` |
 //! | `relay` | the tree, *done* and *settled* | `node` |
 //! | `slowness::judge` | whether this node is late | `slowness` |
-//! | `lease::holders`, `lease::register` | who may answer by itself, and so what has settled | `node`, `sequencer::service` |
+//! | `lease::holders`, `lease::register` | who may answer by itself, and so what is ready | `node`, `sequencer::voter` |
+//! | `schedule::timetable` | when that is released | `node`, `schedule::herald` |
 //! | `sequences::run` | the numbers that a sequence's holder has left | `sequences::line` |
 //! | `state`, `timeline`, `touched` | what a node knows of recent epochs | `node`, `fetch` |
 //!
@@ -48,7 +49,7 @@ mod relay;
 mod report;
 mod reporter;
 mod revocations;
-mod root_clock;
+mod schedule;
 mod sequencer;
 mod sequences;
 mod slowness;

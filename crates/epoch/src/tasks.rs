@@ -7,7 +7,8 @@ use std::sync::Arc;
 use crate::grid::Grid;
 use crate::lease::{aside, canvass, distance, ground, renewal, rolls};
 use crate::node::Node;
-use crate::{confirm, root_clock, slowness};
+use crate::schedule::{clock, herald, words};
+use crate::{confirm, slowness};
 
 pub(crate) fn start(node: &Arc<Node>) {
     let host = &node.host;
@@ -15,10 +16,12 @@ pub(crate) fn start(node: &Arc<Node>) {
     canvass::start(node);
     host.spawn(ground::keep_asking(node.clone()));
     host.spawn(aside::suspect_link(node.clone()));
-    root_clock::start(node);
+    clock::serve(node);
+    words::start(node);
+    herald::start(node);
     slowness::start(node);
     distance::serve(node);
-    host.spawn(rolls::call_rolls(node.clone()));
+    host.spawn_control(rolls::call_rolls(node.clone()));
     host.spawn(confirm::confirm_epochs(node.clone()));
     node.sequencer.attach(node.clone());
     let (this, grid) = (Arc::downgrade(node), Grid::new(node.id, node.config.fully_connected));

@@ -7,7 +7,7 @@
 //! the root                     |- closing -|- queueing -|- committing -|--- showing ---|- agreeing -|
 //! ```
 //!
-//! The gaps at both ends are hops through the tree. The root times every epoch, and a leader one report at a time.
+//! Agreeing includes the wait for the epoch's [time](crate::schedule). The gaps at both ends are hops through the tree. The root times every epoch, and a leader one report at a time.
 //!
 //! Invariant: nothing depends on these but the metrics.
 
@@ -28,6 +28,9 @@ pub(crate) fn leg(metrics: &Metrics, name: &str) -> Histogram {
 pub(crate) struct Waits {
     held_reads: Histogram,
     gone_back: Counter,
+    pub by_word: Counter,
+    pub by_lease: Counter,
+    pub by_voters: Counter,
     pub assurances: Histogram,
     pub questions: Histogram,
     pub freshness: Histogram,
@@ -40,7 +43,14 @@ pub(crate) struct Waits {
 
 impl Waits {
     pub fn new(metrics: &Metrics) -> Waits {
+        let [by_word, by_lease, by_voters] = ["word", "lease", "voters"].map(|by| {
+            let help = "Looks for the epoch at which a request may read, by what gave it. A statement may look more than once.";
+            metrics.counter(MetricName::labelled("tributary_bounds_total", &[("by", by)]), help)
+        });
         Waits {
+            by_word,
+            by_lease,
+            by_voters,
             held_reads: metrics.histogram(
                 "tributary_held_read_seconds",
                 "Reads that were held because other nodes might not show their answers yet.",
@@ -51,7 +61,7 @@ impl Waits {
             ),
             assurances: metrics.histogram(
                 "tributary_leaseless_wait_seconds",
-                "Statements that had to wait before they began, since this node had no lease.",
+                "Statements that had to wait before they began, since this node had neither a lease nor a word.",
             ),
             questions: metrics.histogram(
                 "tributary_voter_question_seconds",

@@ -127,6 +127,34 @@ pub enum Bug {
     ClockIgnoresDelay,
     /// They are taken to hold of the next root's clock too.
     ClockOfAnotherTerm,
+    /// They allow nothing for what a time daemon has done to either clock.
+    ClockIgnoresSlew,
+    /// The root releases an epoch as soon as it is ready, whatever it has promised.
+    ReleasedBeforePromise,
+    /// A word goes down the tree before the voters have noted its promise.
+    WordBeforeMajority,
+    /// A voter notes the promises of a root that has been replaced.
+    ReplacedRootNoted,
+    /// A new root is not told to wait out the last one's promises.
+    NewRootIgnoresPromises,
+    /// Its words leave out the epochs that the last one may have released.
+    NewRootHidesInherited,
+    /// A node takes an epoch for released as soon as a word lists it.
+    ReleasedWhenAnnounced,
+    /// Or from the earliest that its time can be.
+    ReleasedInDoubt,
+    /// A read goes by the last word, without a look at the clock.
+    PromiseNeverEnds,
+    /// A word gives a bound to a node that lacks that frame.
+    WordWithoutFrames,
+    /// A relay joins one word's promise to the releases of the one before.
+    RelayMixesWords,
+    /// What the voters know to be ready is taken for released before its time.
+    GroundIgnoresSchedule,
+    /// A node gets its lease back once it shows what is released, and not what is ready.
+    LeaseFromReleased,
+    /// What a node shows, and so where its writes search, can be earlier than its bound.
+    SearchIgnoresWord,
     /// The holder of a sequence gives out numbers without a lease.
     HolderIgnoresLease,
     /// The follower announces that no table has commits that are yet to be applied.
@@ -151,7 +179,7 @@ pub enum Bug {
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 68] = [
+    pub const ALL: [Bug; 82] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -210,6 +238,20 @@ impl Bug {
         Bug::ClockIgnoresDrift,
         Bug::ClockIgnoresDelay,
         Bug::ClockOfAnotherTerm,
+        Bug::ClockIgnoresSlew,
+        Bug::ReleasedBeforePromise,
+        Bug::WordBeforeMajority,
+        Bug::ReplacedRootNoted,
+        Bug::NewRootIgnoresPromises,
+        Bug::NewRootHidesInherited,
+        Bug::ReleasedWhenAnnounced,
+        Bug::ReleasedInDoubt,
+        Bug::PromiseNeverEnds,
+        Bug::WordWithoutFrames,
+        Bug::RelayMixesWords,
+        Bug::GroundIgnoresSchedule,
+        Bug::LeaseFromReleased,
+        Bug::SearchIgnoresWord,
         Bug::HolderIgnoresLease,
         Bug::PendingTablesUntold,
         Bug::SnapshotIgnored,
@@ -284,6 +326,20 @@ impl fmt::Display for Bug {
             Bug::ClockIgnoresDrift => "clock-ignores-drift",
             Bug::ClockIgnoresDelay => "clock-ignores-delay",
             Bug::ClockOfAnotherTerm => "clock-of-another-term",
+            Bug::ClockIgnoresSlew => "clock-ignores-slew",
+            Bug::ReleasedBeforePromise => "released-before-promise",
+            Bug::WordBeforeMajority => "word-before-majority",
+            Bug::ReplacedRootNoted => "replaced-root-noted",
+            Bug::NewRootIgnoresPromises => "new-root-ignores-promises",
+            Bug::NewRootHidesInherited => "new-root-hides-inherited",
+            Bug::ReleasedWhenAnnounced => "released-when-announced",
+            Bug::ReleasedInDoubt => "released-in-doubt",
+            Bug::PromiseNeverEnds => "promise-never-ends",
+            Bug::WordWithoutFrames => "word-without-frames",
+            Bug::RelayMixesWords => "relay-mixes-words",
+            Bug::GroundIgnoresSchedule => "ground-ignores-schedule",
+            Bug::LeaseFromReleased => "lease-from-released",
+            Bug::SearchIgnoresWord => "search-ignores-word",
             Bug::HolderIgnoresLease => "holder-ignores-lease",
             Bug::PendingTablesUntold => "pending-tables-untold",
             Bug::SnapshotIgnored => "snapshot-ignored",

@@ -2,10 +2,12 @@
 //!
 //! It asks only the majority that was last the quickest, and the others if that is late. In a large cluster its
 //! [deputy](super::renewal) asks for it. One that cannot reach a majority has any voter ask.
+//! The voters know of an epoch once it is ready, so the node may have to wait for its [time](crate::schedule).
 //!
 //! Invariant: a majority of the voters know of every epoch that any node takes to have settled. So an answer has
 //! settled, and is no earlier than anything that was shown or acknowledged before its caller began to wait.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -16,8 +18,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tributary_host::{Address, Bug, Responder, requests};
 
-use super::register::{Ground, Settled};
-use super::{LEASE, renewal};
+use super::register::{Ground, Ready, Settled};
+use super::{LEASE, at_least, renewal};
 use crate::Epoch;
 use crate::node::Node;
 use crate::relay::{CUT_OFF, HEARTBEAT};
@@ -25,9 +27,13 @@ use crate::relay::{CUT_OFF, HEARTBEAT};
 /// In a larger cluster, the voters could not answer every node once in each round trip.
 const MOST_ASKERS: usize = 64;
 /// A node asks no more often than this on average, however near the voters are.
-const SPACING: Duration = Duration::from_millis(1);
-/// So many questions may come sooner, so that a few reads in a row do not wait.
-const BURST: u32 = 8;
+const LEAST_SPACING: Duration = Duration::from_millis(1);
+/// Nor do all of them together, so that no voter gets over 4,000 questions a second.
+const COMMON_SPACING: Duration = Duration::from_micros(250);
+/// So many questions may come sooner, so that reads do not wait longer while one lease runs out.
+const BURST: u32 = 64;
+/// A question counts so many times if a deputy should have asked it.
+const UNSHARED: u32 = 8;
 /// An answer is late once it has taken this much longer than twice the usual.
 const JITTER: Duration = Duration::from_millis(2);
 
@@ -98,11 +104,22 @@ impl Canvasser {
             node.lease.ground.fetch_max(ground.0, Relaxed);
             callers.drain(..).for_each(|caller| _ = caller.send(ground));
             node.waits.questions.observe(self.took);
-            booked_until = booked_until.max(began) + SPACING;
-            if booked_until > Instant::now() + BURST * SPACING {
-                sleep_until(booked_until - BURST * SPACING).await;
+            let (spacing, count) =
+                (self.spacing(), if began < self.shunned_until { UNSHARED } else { 1 });
+            booked_until = booked_until.max(began) + count * spacing;
+            if booked_until > Instant::now() + BURST * spacing {
+                sleep_until(booked_until - BURST * spacing).await;
             }
         }
+    }
+
+    fn spacing(&self) -> Duration {
+        let membership = self.node.membership.current.load();
+        let askers = match membership.live_nodes().len() {
+            nodes @ ..=MOST_ASKERS => nodes,
+            nodes => nodes / renewal::BLOCK as usize + membership.sequencer().replicas.len(),
+        };
+        LEAST_SPACING.max(COMMON_SPACING * askers as u32)
     }
 
     fn patience(&self) -> Duration {
@@ -132,11 +149,15 @@ impl Canvasser {
     async fn ask_voters(&mut self, voters: &[Address]) -> Option<Epoch> {
         let mut answers = Vec::new();
         // It tells them only what one of them has said. This node may be of an abandoned history, and not know yet.
-        let (least, most) = self.tell(voters, Epoch(0), &mut answers).await?;
+        let (least, Ready { epoch: most, left }) =
+            self.tell(voters, Epoch(0), &mut answers).await?;
+        if !left.is_zero() && !self.node.host.has_bug(Bug::GroundIgnoresSchedule) {
+            _ = timeout(at_least(left), self.node.settled.reach(most)).await;
+        }
         let is_known = most <= least.max(self.node.settled.get());
         // The root may have got no further than one voter, whom the next read does not ask.
         if !is_known && !self.node.host.has_bug(Bug::GroundNotWrittenBack) {
-            answers.retain(|(_, it)| it.settled >= most);
+            answers.retain(|(_, it)| it.ready.epoch >= most);
             self.tell(voters, most, &mut answers).await?;
         }
         self.quickest = answers.into_iter().map(|(voter, _)| voter).collect();
@@ -151,13 +172,13 @@ impl Canvasser {
         order
     }
 
-    /// Adds to the `answers` until they make a majority. Returns the least and the most that those know to have settled.
+    /// Adds to the `answers` until they make a majority. Returns the least and the most that those know to be ready.
     async fn tell(
         &self,
         voters: &[Address],
         settled: Epoch,
         answers: &mut Vec<(Address, Ground)>,
-    ) -> Option<(Epoch, Epoch)> {
+    ) -> Option<(Epoch, Ready)> {
         let Node { host, sequencer, lease, .. } = &*self.node;
         let timeout = (2 * lease.length().max(self.took)).min(CUT_OFF);
         let tell = |voter: &Address| {
@@ -193,12 +214,13 @@ impl Canvasser {
     }
 
     /// The least and the most of a majority, if the last answer completes one. The voters say whose majority.
-    fn count(&self, answers: &[(Address, Ground)]) -> Option<(Epoch, Epoch)> {
+    fn count(&self, answers: &[(Address, Ground)]) -> Option<(Epoch, Ready)> {
         let (_, Ground { voters, .. }) = answers.last()?;
         let alike = answers.iter().filter(|(_, it)| it.voters == *voters);
-        let epochs = alike.map(|(_, it)| it.settled);
+        let epochs = alike.map(|(_, it)| it.ready);
         let is_enough = 2 * epochs.clone().count() > voters.len()
             || self.node.host.has_bug(Bug::GroundFromMinority);
-        epochs.clone().min().zip(epochs.max()).filter(|_| is_enough)
+        let most = epochs.clone().max_by_key(|it| (it.epoch, Reverse(it.left)));
+        epochs.map(|it| it.epoch).min().zip(most).filter(|_| is_enough)
     }
 }

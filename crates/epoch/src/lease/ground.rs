@@ -1,8 +1,9 @@
 //! What a read may show, so that it shows every acknowledged write and no later read on any node shows less.
 //!
 //! Nodes cannot switch to an epoch at one instant. So an answer that has a change is held until that has settled.
-//! If the news is late, the read [asks the voters](super::canvass) how far settling has come, and goes back to
-//! there: the *ground*. A node without a lease asks them before it reads at all. Neither needs the root.
+//! Meanwhile the read finds out how far settling has come, and goes back to there: the *ground*. A
+//! [word](crate::schedule) says so at once. Failing that it [asks the voters](super::canvass), as a node without a
+//! lease then does before it reads at all. That does not need the root.
 //!
 //! Invariant: the ground is no earlier than any answer or acknowledgement that was released before it was asked for.
 
@@ -16,6 +17,8 @@ use tributary_host::workers::wake_at;
 
 use super::{LONGEST_QUIET, Lease};
 use crate::node::Node;
+use crate::schedule::words;
+use crate::waits::Waits;
 use crate::{Cluster, Epoch, Unreachable};
 
 /// In a flat tree, settling usually takes less, and is cheaper to wait for than going back.
@@ -34,9 +37,26 @@ impl Cluster {
     /// The latest epoch, up to one that this node has, that a read which has begun may show. It fails once the node
     /// [is adrift](Self::is_adrift).
     pub async fn common_ground(&self, epoch: Epoch) -> Result<Epoch, Unreachable> {
-        // Under relays, settling takes several round trips and the slowest of many nodes.
-        let is_deep = self.node().config.is_deep(&self.membership());
-        self.ground_after(if is_deep { Duration::ZERO } else { LATE }, epoch).await
+        let node = self.node();
+        if self.has_settled(epoch) || !node.config.is_deep(&self.membership()) {
+            return self.ground_after(LATE, epoch).await;
+        }
+        let by_word = async {
+            node.settled.reach(words::next_bound(node).await.min(epoch)).await;
+            node.settled.get().min(epoch)
+        };
+        let by_voters = async {
+            // Under relays, settling takes several round trips and the slowest of many nodes. So only a word is worth a wait.
+            if words::is_in_force(node) {
+                wake_at(Some(Instant::now() + LATE)).await;
+            }
+            self.ground_after(Duration::ZERO, epoch).await
+        };
+        tokio::select! {
+            biased;
+            ground = by_word => Ok(ground),
+            ground = by_voters => ground,
+        }
     }
 
     /// For an answer that cannot go back: waits until the [common ground](Self::common_ground) has reached `epoch`.
@@ -65,7 +85,7 @@ impl Cluster {
         };
         tokio::select! {
             biased;
-            () = node.wait_settled(epoch) => Ok(epoch),
+            () = node.settled.reach(epoch) => Ok(epoch),
             () = node.lease.until(Lease::is_adrift) => Err(Unreachable),
             ground = ask => Ok(ground?.min(epoch)),
         }
@@ -74,23 +94,37 @@ impl Cluster {
     /// A *bound* for a request that has arrived, if the node has one at hand: an epoch of this node's after which none
     /// had settled by then. A read there or later shows every acknowledged write, and this node's catalog has every
     /// acknowledged change. It need not have settled itself. Ask before looking at anything else. It reads the clock.
+    ///
+    /// By a word it is the epoch that was last released, or within the doubt the next. By the lease it is what the node
+    /// [shows](Self::shown). So it can fall, but never below the [floor](Self::floor).
     #[inline]
     pub fn bound(&self) -> Option<Epoch> {
-        self.holds_lease().then(|| self.shown())
+        let (node, now) = (self.node(), self.node().host.boot_clock());
+        let (bound, count) = match words::bound(node, now) {
+            Some(bound) => (bound, &node.waits.by_word),
+            None if node.lease.is_held_at(now) => (node.shown(), &node.waits.by_lease),
+            None => return None,
+        };
+        count.increment();
+        Some(bound)
     }
 
-    /// The same, from the voters if need be. It is then [shown](Self::shown) too. It fails once the node
+    /// The same, from the next word or the voters if need be. It is then [shown](Self::shown) too. It fails once the node
     /// [is adrift](Self::is_adrift).
     pub async fn find_bound(&self) -> Result<Epoch, Unreachable> {
         if let Some(bound) = self.bound() {
             return Ok(bound);
         }
         let (node, began) = (self.node(), Instant::now());
-        let outcome = tokio::select! {
+        let by_word = async { obtain(node, words::next_bound(node).await).await };
+        let Waits { by_word: word, by_lease, by_voters, .. } = &node.waits;
+        let (outcome, count) = tokio::select! {
             biased;
-            outcome = node.lease.regained() => outcome.map(|()| self.shown()),
-            outcome = reach_ground(node) => outcome,
+            outcome = node.lease.regained() => (outcome.map(|()| self.shown()), by_lease),
+            outcome = by_word => (outcome.map(|bound| bound.max(node.floor())), word),
+            outcome = reach_ground(node), if !words::is_in_force(node) => (outcome, by_voters),
         };
+        count.add(outcome.is_ok().into());
         node.waits.assurances.observe(began.elapsed());
         outcome
     }
@@ -103,13 +137,18 @@ async fn reach_ground(node: &Node) -> Result<Epoch, Unreachable> {
     if node.host.has_bug(Bug::BoundWithoutFrames) {
         return Ok(ground.min(node.newest.get()));
     }
-    // Its frames are usually in this node's sockets already.
-    if node.newest.get() < ground && timeout(LATE, node.newest.reach(ground)).await.is_err() {
-        node.obtain(node.archives().first().ok_or(Unreachable)?, ground).await;
-    }
+    obtain(node, ground).await?;
     node.raise_floor(ground);
     node.lease.note_assured(asked);
     Ok(ground)
+}
+
+/// Returns a bound once the node has its frame, which is usually in its sockets already.
+async fn obtain(node: &Node, bound: Epoch) -> Result<Epoch, Unreachable> {
+    if node.newest.get() < bound && timeout(LATE, node.newest.reach(bound)).await.is_err() {
+        node.obtain(node.archives().first().ok_or(Unreachable)?, bound).await;
+    }
+    Ok(bound)
 }
 
 /// Tells a node that is only slow from one that is cut off, whether or not anyone reads there.

@@ -1,4 +1,5 @@
-//! The root's part: who may hold a lease, and so which epoch has settled.
+//! The root's part: who may hold a lease, and so which epoch is ready. Here that is called settled, as it is
+//! once its [time](crate::schedule) has come too.
 //!
 //! A node is put on the roll once the tree answers for it. It is struck off when it holds up an epoch and
 //! waiting would be in vain: its lease has run out, or it is down, or it has had its [`patience`]. Any other
@@ -16,7 +17,7 @@ use tributary_host::Address;
 
 use super::LEASE;
 use super::length::{self, FEW_NODES, LONGEST};
-use super::register::{Note, Roll};
+use super::register::{Note, Ready, Roll};
 use crate::relay::messages::{Account, NodeSet};
 use crate::relay::{CUT_OFF, HEARTBEAT, LONGEST_RESPITE};
 use crate::{Epoch, Membership, NodeId};
@@ -166,6 +167,10 @@ impl Holders {
         self.settled < self.reached
     }
 
+    pub fn voters(&self) -> &[Address] {
+        &self.voters
+    }
+
     pub fn follow_voters(&mut self, voters: Vec<Address>) {
         if voters != self.voters {
             (self.voters, self.number) = (voters, self.number + 1);
@@ -179,14 +184,15 @@ impl Holders {
     }
 
     /// `membership` is no older than `known`. Until that is the inherited epoch, an earlier root may have known more.
-    pub fn roll(&self, known: Epoch, membership: &Membership) -> Roll {
+    /// So much time is `left` until the release of the last epoch that is ready.
+    pub fn roll(&self, known: Epoch, membership: &Membership, left: Duration) -> Roll {
         let awaited = self.on_roll().filter(|(_, holder)| holder.shown < self.reached);
         Roll {
             version: (self.term, self.number),
             voters: self.voters.clone(),
             holders: self.on_roll().map(|(node, _)| node).collect(),
             floor: self.floor(),
-            settled: self.settled,
+            ready: Ready { epoch: self.settled, left },
             awaited: awaited.map(|(node, _)| node).collect(),
             longest: if known < self.inherited { LONGEST } else { length::longest(membership) },
         }
@@ -225,7 +231,7 @@ impl Holders {
             self.by_id.entry(node).and_modify(|holder| holder.shown = holder.shown.max(shown));
         }
         let settled =
-            self.notes.get(&voter).map_or(roll.settled, |it| it.settled.max(roll.settled));
+            self.notes.get(&voter).map_or(roll.ready.epoch, |it| it.settled.max(roll.ready.epoch));
         self.notes.insert(voter, Noted { number, until: now + note.left, lapsed, settled });
         let mut known = Vec::from_iter(self.notes.values().map(|noted| noted.settled));
         known.sort_unstable();

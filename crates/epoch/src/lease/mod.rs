@@ -1,11 +1,11 @@
 //! The lease: why a read on any node shows every write that has been acknowledged.
 //!
-//! A node answers by itself only while it holds a lease, and an epoch settles only once each node shows
-//! it or can hold none. The sequencer's voters keep the leases, so they outlast an election.
+//! A node answers by itself only while it holds a lease or a [word](crate::schedule), and an epoch settles only once
+//! each node shows it or can hold no lease. The sequencer's voters keep the leases, so they outlast an election.
 //!
 //! | part | where it runs | what it does |
 //! | --- | --- | --- |
-//! | [`holders`] | the root | makes the *roll* of who may hold one, and says which epoch has settled |
+//! | [`holders`] | the root | makes the *roll* of who may hold one, and says which epoch is ready to settle |
 //! | [`register`] | each voter | extends the leases of those on the roll, and says how long the others' have left |
 //! | [`motion`] | three voters | agree on what has settled, without a call of the roll |
 //! | [`renewal`] | each node | asks a majority of the voters to extend its own |
@@ -53,25 +53,37 @@ pub const LEASE: Duration = Duration::from_millis(250);
 /// Two renewals in a row may fail.
 const RENEWAL: Duration = Duration::from_millis(80);
 /// A node gives up one part in this many of its lease.
-const DRIFT: u32 = 50;
+pub(crate) const DRIFT: u32 = 50;
 /// A node without a lease asks the voters after this long, even if no read does.
 const LONGEST_QUIET: Duration = Duration::from_millis(300);
 
+/// So long on this node's clock is no longer than `time` on another's.
+pub(crate) fn at_most(time: Duration) -> Duration {
+    time - time / DRIFT
+}
+
+/// And this is no shorter.
+pub(crate) fn at_least(time: Duration) -> Duration {
+    time + time / (DRIFT - 1)
+}
+
 /// A length of time, or a reading of [`Host::boot_clock`], that is shared without a lock.
 #[derive(Default)]
-struct Time(AtomicU64);
+pub(crate) struct Time(AtomicU64);
 
 impl Time {
+    pub const NEVER: Duration = Duration::from_nanos(u64::MAX);
+
     #[inline]
-    fn get(&self) -> Duration {
+    pub fn get(&self) -> Duration {
         Duration::from_nanos(self.0.load(Acquire))
     }
 
-    fn set(&self, time: Duration) {
+    pub fn set(&self, time: Duration) {
         self.0.store(time.as_nanos() as u64, Release);
     }
 
-    fn raise(&self, time: Duration) {
+    pub fn raise(&self, time: Duration) {
         self.0.fetch_max(time.as_nanos() as u64, Release);
     }
 }
@@ -84,7 +96,7 @@ pub(crate) struct Lease {
     length: Time,
     /// How long a majority of the voters usually take to answer.
     round_trip: Time,
-    /// This node shows every epoch that had settled by then, by the voters' word.
+    /// This node shows every epoch that had settled by then, or will have, as the voters or a word have said.
     assured: Time,
     /// For how long it has run with neither. A pause does not count, since it says nothing of the others.
     adrift: Time,
@@ -130,7 +142,12 @@ impl Lease {
     /// It reads the clock, since a flag that a timer clears would still be set when a node wakes.
     #[inline]
     pub fn is_held(&self) -> bool {
-        self.host.boot_clock() < self.until.get() || self.host.has_bug(Bug::LeaseNeverRunsOut)
+        self.is_held_at(self.host.boot_clock())
+    }
+
+    #[inline]
+    fn is_held_at(&self, now: Duration) -> bool {
+        now < self.until.get() || self.host.has_bug(Bug::LeaseNeverRunsOut)
     }
 
     pub fn left(&self) -> Duration {
@@ -167,7 +184,7 @@ impl Lease {
             true => self.host.boot_clock(),
             false => asked,
         };
-        self.until.raise(start + length - length / DRIFT);
+        self.until.raise(start + at_most(length));
         self.note_running(Duration::ZERO);
     }
 
@@ -184,9 +201,9 @@ impl Lease {
         self.changed.notify_waiters();
     }
 
-    /// This node now shows all that had settled when it `asked`.
-    fn note_assured(&self, asked: Duration) {
-        self.assured.raise(asked);
+    /// This node now shows all that settles before `time`.
+    pub fn note_assured(&self, time: Duration) {
+        self.assured.raise(time);
         self.adrift.0.store(0, Relaxed);
     }
 

@@ -1,9 +1,9 @@
-//! The leases that one of the sequencer's voters has extended, and what it knows to have settled. Both are kept only
-//! in memory.
+//! The leases that one of the sequencer's voters has extended, the promises that it has noted, and the newest epoch
+//! that it knows to be ready. All are kept only in memory.
 //!
 //! Invariant: a voter extends a lease only for a node that is on the latest roll that it has noted, and
 //! that shows all that settled while it was not. A [`Note`] covers every lease that the voter can have
-//! extended for any other node, in this boot or an earlier one.
+//! extended for any other node, and every earlier root's promise that it can have noted, in this boot or an earlier one.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,12 +14,34 @@ use tributary_host::{Address, Bug, Host, requests};
 use tributary_replica::Status;
 
 use super::length::scaled;
-use super::{LEASE, RENEWAL};
+use super::{LEASE, RENEWAL, at_least};
 use crate::relay::CUT_OFF;
 use crate::relay::messages::NodeSet;
+use crate::schedule::LONGEST_PROMISE;
 use crate::slowness::Record;
 use crate::stoppage::Stuck;
 use crate::{Epoch, NodeId};
+
+/// A voter that has forgotten the leases has them waited out, and with them any promise.
+const _: () = assert!(2 * LONGEST_PROMISE.as_millis() <= LEASE.as_millis());
+
+/// An epoch that every lease holder shows.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Ready {
+    pub epoch: Epoch,
+    /// Its [time](crate::schedule) comes at most this long after this was sent.
+    pub left: Duration,
+}
+
+/// The root is about to send a [word](crate::schedule). A voter answers whether it has noted that.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Promise {
+    pub term: u64,
+    /// Whose majority the root counts.
+    pub voters: Vec<Address>,
+    pub ready: Ready,
+    pub length: Duration,
+}
 
 /// The root's word on who may hold a lease.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,8 +53,8 @@ pub(crate) struct Roll {
     pub holders: NodeSet,
     /// No later epoch has settled without any of the holders.
     pub floor: Epoch,
-    /// Every node that may answer shows this epoch. The root says so to nobody else until a majority has noted it.
-    pub settled: Epoch,
+    /// The root tells nobody else of it until a majority has noted it.
+    pub ready: Ready,
     /// The holders that an epoch is waiting for, of whom the root wants news.
     pub awaited: NodeSet,
     /// No lease may be longer, and none has been under this root or an earlier one.
@@ -42,7 +64,7 @@ pub(crate) struct Roll {
 /// A voter's answer to a roll, which it now goes by.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Note {
-    /// For how long a node that is not on the roll may still have a lease from this voter.
+    /// For how long a node that is not on the roll may still have a lease from this voter, or an earlier root's promise.
     pub left: Duration,
     /// Those of the awaited that are worth a wait and whose leases are running, with the epoch that each shows.
     pub running: Vec<(NodeId, Epoch)>,
@@ -91,12 +113,13 @@ pub(crate) struct Settled(pub Epoch);
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Ground {
     pub voters: Vec<Address>,
-    pub settled: Epoch,
+    pub ready: Ready,
 }
 
 requests! {
     Settled("epoch.settled", Lease) -> Option<Ground>;
     Roll("epoch.roll", Lease) -> Option<Note>;
+    Promise("epoch.promise", Lease) -> bool;
     Extend("epoch.extend", Lease) -> Option<Extension>;
 }
 
@@ -117,7 +140,11 @@ pub(crate) struct Register {
     roll: Option<(Roll, Instant)>,
     /// The floor of that first roll. An earlier boot or other voters may have been told that this much had settled.
     forgotten: Epoch,
-    settled: Epoch,
+    /// The newest that is, and the latest that its time can be.
+    ready: (Epoch, Instant),
+    /// When the last promise ends, of any root and of those before the roll's.
+    promised: Option<Instant>,
+    promised_earlier: Option<Instant>,
     entries: BTreeMap<NodeId, Entry>,
     /// Each node's latest plea and when it came, if that stands aside or names stuck replicas.
     troubled: BTreeMap<NodeId, (Plea, Instant)>,
@@ -125,18 +152,34 @@ pub(crate) struct Register {
     records: BTreeMap<NodeId, (Record, Instant)>,
 }
 
+/// Whether the root of a pulse's `term` has not been replaced, as far as this replica can know.
+fn may_lead(term: u64, replica: &Status) -> bool {
+    !replica.recovering && crate::history::raft_term(term) >= replica.term
+}
+
 impl Register {
     pub fn new(host: Host) -> Register {
-        let (forgotten, settled, entries, troubled, records) = Default::default();
-        Register { host, roll: None, forgotten, settled, entries, troubled, records }
+        let (roll, forgotten, promised, promised_earlier) = Default::default();
+        let (ready, (entries, troubled, records)) =
+            ((Epoch(0), Instant::now()), Default::default());
+        Register {
+            host,
+            roll,
+            forgotten,
+            ready,
+            promised,
+            promised_earlier,
+            entries,
+            troubled,
+            records,
+        }
     }
 
     /// `replica` is this node's, of the sequencer. Until that has recovered its term, the voter cannot
     /// tell a root from one that has been replaced.
     pub fn note(&mut self, roll: Roll, replica: &Status, now: Instant) -> Option<Note> {
         let is_late = self.roll.as_ref().is_some_and(|(old, _)| roll.version < old.version);
-        if is_late || replica.recovering || crate::history::raft_term(roll.version.0) < replica.term
-        {
+        if is_late || !may_lead(roll.version.0, replica) {
             return None;
         }
         let old = self.roll.take();
@@ -146,6 +189,9 @@ impl Register {
         }
         // One that comes back onto the roll gets a new floor, so a lease that has run out leaves nothing to keep.
         self.entries.retain(|node, entry| roll.holders.contains(*node) || entry.until > Some(now));
+        if old.as_ref().is_some_and(|(old, _)| old.version.0 < roll.version.0) {
+            self.promised_earlier = self.promised;
+        }
         let since = match old {
             Some((old, since)) if old.voters == roll.voters => since,
             _ => {
@@ -153,7 +199,7 @@ impl Register {
                 now
             }
         };
-        self.settled = self.settled.max(roll.settled);
+        self.learn(roll.ready, now);
         // One that has fallen silent is called down by then.
         self.troubled.retain(|_, (_, said)| now < *said + CUT_OFF);
         self.records.retain(|_, (_, said)| now < *said + CUT_OFF);
@@ -165,13 +211,36 @@ impl Register {
         Some(note).filter(|_| self.current(replica).is_some())
     }
 
+    fn learn(&mut self, Ready { epoch, left }: Ready, now: Instant) {
+        if epoch > self.ready.0 {
+            self.ready = (epoch, now + at_least(left));
+        }
+    }
+
+    /// It refuses a root once it has noted the roll of a later one, whom it has told of the promises so far.
+    pub fn note_promise(&mut self, promise: &Promise, replica: &Status, now: Instant) -> bool {
+        let Some(roll) = self.current(replica) else { return false };
+        let is_root = roll.version.0 == promise.term && may_lead(promise.term, replica);
+        if roll.voters != promise.voters || !is_root && !self.host.has_bug(Bug::ReplacedRootNoted) {
+            return false;
+        }
+        self.promised = self.promised.max(Some(now + at_least(promise.length)));
+        self.learn(promise.ready, now);
+        true
+    }
+
     fn left(&self, roll: &Roll, since: Instant, now: Instant) -> Duration {
         let others = self.entries.iter().filter(|(node, _)| !roll.holders.contains(**node));
         let known = others.filter_map(|(_, entry)| entry.until);
         let unknown = Some(since + self.believed(roll.longest))
             .filter(|_| !self.host.has_bug(Bug::RestartedVoterForgetsLeases));
-        let last =
-            known.chain(unknown).max().filter(|_| !self.host.has_bug(Bug::LeaseNotWaitedOut));
+        let promised =
+            self.promised_earlier.filter(|_| !self.host.has_bug(Bug::NewRootIgnoresPromises));
+        let last = known
+            .chain(unknown)
+            .chain(promised)
+            .max()
+            .filter(|_| !self.host.has_bug(Bug::LeaseNotWaitedOut));
         last.map_or(Duration::ZERO, |last| last.saturating_duration_since(now))
     }
 
@@ -193,10 +262,11 @@ impl Register {
     }
 
     /// Notes that `epoch` has settled. It says nothing while it may know less than it has once said.
-    pub fn ground(&mut self, epoch: Epoch, replica: &Status) -> Option<Ground> {
-        self.settled = self.settled.max(epoch);
-        let voters = self.current(replica)?.voters.clone();
-        (self.settled >= self.forgotten).then_some(Ground { voters, settled: self.settled })
+    pub fn ground(&mut self, epoch: Epoch, replica: &Status, now: Instant) -> Option<Ground> {
+        self.learn(Ready { epoch, left: Duration::ZERO }, now);
+        let (voters, (epoch, time)) = (self.current(replica)?.voters.clone(), self.ready);
+        let ready = Ready { epoch, left: time.saturating_duration_since(now) };
+        (epoch >= self.forgotten).then_some(Ground { voters, ready })
     }
 
     pub fn extend(&mut self, pleas: &[Plea], replica: &Status, now: Instant) -> Option<Extension> {

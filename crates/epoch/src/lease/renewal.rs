@@ -27,7 +27,7 @@ use crate::stoppage::Stuck;
 use crate::{Membership, NodeId};
 
 /// So many neighbouring ids share a deputy. A cluster of no more nodes has none.
-const BLOCK: u32 = FEW_NODES;
+pub(super) const BLOCK: u32 = FEW_NODES;
 /// A deputy asks once in each renewal. After this long there is still time to do without it.
 const DEPUTY_PATIENCE: Duration = Duration::from_millis(130);
 /// Several from each node of a block. Whoever is turned away asks the voters.
@@ -69,7 +69,7 @@ pub(crate) fn start(node: &Arc<Node>) {
     let length = node.host.metrics().gauge("tributary_lease_seconds", help);
     let (present, delays) = Default::default();
     let renewer = Arc::new(Renewer { node: node.clone(), present, delays, length });
-    node.host.spawn(watch_relays(node.clone(), renewer.present.subscribe()));
+    node.host.spawn_control(watch_relays(node.clone(), renewer.present.subscribe()));
     node.host.spawn_punctual(renewer.run(pleas));
 }
 

@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::timeout_at;
 use tributary_host::Address;
@@ -19,14 +20,19 @@ pub(crate) async fn call_rolls(node: Arc<Node>) {
             node.roll_changed.notified().await;
             continue;
         };
-        node.host.spawn(call_roll(node.clone(), roll));
+        node.host.spawn_control(call_roll(node.clone(), roll));
         _ = timeout_at(next, node.roll_changed.notified()).await;
     }
 }
 
 async fn call_roll(node: Arc<Node>, roll: Roll) {
     let call = |voter: &Address| {
-        let (voter, call) = (voter.clone(), node.host.call(voter, roll.clone(), CUT_OFF));
+        let call = match voter == node.host.address() {
+            // A call to this node would wait for a worker.
+            true => std::future::ready(Ok(node.sequencer.note_roll(roll.clone()))).left_future(),
+            false => node.host.call(voter, roll.clone(), CUT_OFF).right_future(),
+        };
+        let voter = voter.clone();
         async { (voter, call.await) }
     };
     let mut calls = FuturesUnordered::from_iter(roll.voters.iter().map(call));

@@ -21,7 +21,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep_until};
 use tributary_host::workers::wake_at;
-use tributary_host::{Address, Counter, Histogram, Host};
+use tributary_host::{Address, Bug, Counter, Histogram, Host};
 
 pub(crate) use self::frames::Gap;
 use self::shared::{Shared, Watermark};
@@ -33,7 +33,8 @@ use crate::questions::Questions;
 use crate::relay::messages::{NodeSet, Parcel, Pulse, Up};
 use crate::relay::{CUT_OFF, HEARTBEAT, Output, Relay};
 use crate::revocations::Revocations;
-use crate::root_clock::RootClock;
+use crate::schedule::timetable::Timetable;
+use crate::schedule::words::Words;
 use crate::sequencer::service::Sequencer;
 use crate::slowness::{Judge, Reproach};
 use crate::state::State;
@@ -54,10 +55,16 @@ struct Core {
     lines: BTreeMap<ShardId, Weak<Line>>,
     /// When the ticker will next run by itself.
     alarm: Instant,
-    stopwatch: Stopwatch,
+    /// At the root: the time of the next release.
+    release: Option<Instant>,
 }
 
 impl Core {
+    fn next_alarm(&self, now: Instant) -> Instant {
+        let release = self.release.filter(|_| self.relay.is_leading());
+        release.into_iter().fold(self.relay.next_tick(now), Instant::min)
+    }
+
     fn lines(&self) -> impl Iterator<Item = Arc<Line>> {
         self.lines.values().filter_map(Weak::upgrade)
     }
@@ -76,11 +83,15 @@ pub(crate) struct Node {
     floor: AtomicU64,
     /// See [`Cluster::shown`](crate::Cluster::shown).
     shown: AtomicU64,
-    /// The newest epoch that anyone here has waited for to settle.
-    awaited: AtomicU64,
     pub lease: Lease,
     pub judge: Mutex<Judge>,
-    pub root_clock: Mutex<RootClock>,
+    pub words: Words,
+    /// Taken after the core, and by the punctual thread.
+    pub timetable: Mutex<Timetable>,
+    /// This node leads, and has begun to make promises.
+    pub promises_wanted: Notify,
+    /// That of the latest pulse.
+    term: AtomicU64,
     /// The term in which this node is the root, or zero.
     term_as_root: AtomicU64,
     pub standstills: Standstills,
@@ -109,6 +120,7 @@ pub(crate) struct Node {
     epochs: Counter,
     notices: Counter,
     pub waits: Waits,
+    stopwatch: Mutex<Stopwatch>,
     view_delay: Histogram,
     late_views: Counter,
     struck_off: Counter,
@@ -125,6 +137,7 @@ impl Node {
     ) -> Arc<Node> {
         let (now, epoch) = (Instant::now(), state.epoch);
         sequencer.witness.note(&state);
+        host.set_apart(config.is_deep(&state.membership));
         let relay = Relay::new(id, &config, &state, pulse, now);
         let core = Core {
             relay,
@@ -133,7 +146,7 @@ impl Node {
             gap: None,
             lines: BTreeMap::new(),
             alarm: now,
-            stopwatch: Stopwatch::default(),
+            release: None,
         };
         let node = Arc::new(Node {
             host: host.clone(),
@@ -145,10 +158,12 @@ impl Node {
             settled: Watermark::default(),
             floor: AtomicU64::new(epoch.0),
             shown: AtomicU64::new(epoch.0),
-            awaited: AtomicU64::new(0),
             lease: Lease::new(host.clone()),
             judge: Mutex::new(Judge::new(now)),
-            root_clock: Mutex::default(),
+            words: Words::new(&host),
+            timetable: Mutex::default(),
+            promises_wanted: Notify::new(),
+            term: AtomicU64::new(0),
             term_as_root: AtomicU64::new(0),
             standstills: Standstills::default(),
             roll_changed: Notify::new(),
@@ -185,6 +200,7 @@ impl Node {
                 "Times that this node, leading the sequencer, let writes go on without another.",
             ),
             waits: Waits::new(host.metrics()),
+            stopwatch: Mutex::default(),
         });
         node.newest.raise(epoch);
         let this = node.clone();
@@ -193,7 +209,7 @@ impl Node {
         host.on_message(move |from, up: Up| {
             this.act(|core, now| core.relay.receive(from, up, now))
         });
-        host.spawn(node.clone().tick());
+        host.spawn_control(node.clone().tick());
         host.spawn(node.clone().sample_lateness());
         let this = node.clone();
         host.spawn(async move {
@@ -213,21 +229,22 @@ impl Node {
         }
         if core.relay.is_leading() {
             self.settle(core, news, now);
+        } else if self.term_as_root().is_some() {
+            self.timetable.lock().set_voters(None);
+        }
+        if let Some(children) = core.relay.take_new_children() {
+            self.words.audience.store(children.into());
         }
         let pulse = core.relay.pulse();
-        let settled = pulse.settled.min(self.newest.get());
-        if settled > self.settled.get() {
-            self.settled.raise(settled);
-            self.replaced.forget_through(self.settled.get());
-            core.stopwatch.note_settled(settled, &self.timeline.read(), &self.waits, now);
-        }
+        self.follow_releases(pulse.settled);
+        self.term.store(pulse.term, Ordering::Relaxed);
         self.term_as_root
             .store(if core.relay.is_leading() { pulse.term } else { 0 }, Ordering::Relaxed);
         self.everywhere.raise(pulse.everywhere);
         self.host.hear_queueing(pulse.queueing.map(|it| Duration::from_micros(it.into())));
         let pulsed = (now - self.started).saturating_sub(core.relay.silence(now));
         self.pulsed.store(pulsed.as_millis() as u64, Ordering::Relaxed);
-        let alarm = core.relay.next_tick(now);
+        let alarm = core.next_alarm(now);
         if alarm < core.alarm {
             core.alarm = alarm;
             self.tick_sooner.notify_one();
@@ -273,7 +290,7 @@ impl Node {
                 if core.relay.begin_tick(now) && core.lines().all(|line| line.unanswered() == 0) {
                     core.relay.end_tick(now);
                 }
-                core.alarm = core.relay.next_tick(now);
+                core.alarm = core.next_alarm(now);
                 core.alarm
             });
             tokio::select! {
@@ -305,15 +322,19 @@ impl Node {
         }
     }
 
-    /// Only the first to wait for an epoch takes the lock.
-    pub async fn wait_settled(&self, epoch: Epoch) {
-        self.newest.reach(epoch).await;
-        if self.settled.get() < epoch
-            && self.awaited.fetch_max(epoch.0, Ordering::Relaxed) < epoch.0
-        {
-            self.act(|core, now| core.relay.await_settling(epoch, now));
+    /// Raises `settled` to what the tree has `told` or the words have, as far as the node has the frames.
+    /// It waits for no lock that is held long.
+    pub fn follow_releases(&self, told: Epoch) {
+        let released = told.max(self.words.released()).min(self.newest.get());
+        if released > self.settled.get() {
+            self.raise_floor(released);
+            self.settled.raise(released);
+            self.replaced.forget_through(released);
+            if let Some(timeline) = self.timeline.try_read() {
+                let now = Instant::now();
+                self.stopwatch.lock().note_settled(released, &timeline, &self.waits, now);
+            }
         }
-        self.settled.reach(epoch).await;
     }
 
     pub fn leeway(&self) -> Duration {
@@ -321,7 +342,11 @@ impl Node {
     }
 
     pub fn shown(&self) -> Epoch {
-        Epoch(self.shown.load(Ordering::Acquire)).max(self.floor())
+        let shown = Epoch(self.shown.load(Ordering::Acquire)).max(self.floor());
+        match self.host.has_bug(Bug::SearchIgnoresWord) {
+            true => shown,
+            false => shown.max(self.words.last_bound().min(self.newest.get())),
+        }
     }
 
     /// Ends once a later root than the present one has made an epoch.
@@ -380,7 +405,7 @@ impl Node {
     pub fn send(&self, parcel: Parcel) {
         self.act(|core, now| {
             if let Parcel::Report(it, _) = &parcel {
-                core.stopwatch.note_report(it.shard, it.report.through, now);
+                self.stopwatch.lock().note_report(it.shard, it.report.through, now);
             }
             core.relay.send(parcel, now);
         });
@@ -438,6 +463,11 @@ impl Node {
 
     pub fn pulse(&self) -> Pulse {
         *self.core.lock().relay.pulse()
+    }
+
+    /// Takes no lock.
+    pub fn term(&self) -> u64 {
+        self.term.load(Ordering::Relaxed)
     }
 
     /// Takes no lock.

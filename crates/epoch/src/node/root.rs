@@ -1,6 +1,7 @@
 //! What a node does only while it leads the sequencer, and so is the root of the tree.
 //!
-//! Invariant: the tree is told that an epoch has settled only once a majority of the voters know of it.
+//! Invariant: the tree is told that an epoch has settled only once a majority of the voters know of it, and its
+//! [time](crate::schedule) has come.
 
 use std::sync::Arc;
 
@@ -20,9 +21,9 @@ use crate::{ClusterTime, Epoch, Frame, NodeId};
 impl Node {
     /// For the root. `news` is what the voters were last meant to be told.
     pub(super) fn settle(&self, core: &mut Core, news: Option<holders::News>, now: Instant) {
-        let Core { relay, holders: Some(holders), stopwatch, .. } = core else { return };
+        let Core { relay, holders: Some(holders), release, .. } = core else { return };
         let (shown, timeline) = (holders.settle(now), self.timeline.read());
-        stopwatch.note_shown(shown, &timeline, &self.waits, now);
+        self.stopwatch.lock().note_shown(shown, &timeline, &self.waits, now);
         let arrived = timeline.arrival(shown.next());
         drop(timeline);
         let membership = self.membership.current.load();
@@ -34,8 +35,18 @@ impl Node {
             tracing::info!(node = node.0, "ending a lease, so that writes go on without the node");
             self.struck_off.increment();
         }
+        let (mut timetable, clock) = (self.timetable.lock(), self.host.boot_clock());
+        timetable.add(shown, clock, &self.host);
+        let timely = timetable.timely(clock);
+        *release = timetable.next(clock).map(|left| now + left);
+        if timetable.set_voters(relay.has_words().then(|| holders.voters())) {
+            self.promises_wanted.notify_one();
+        }
+        drop(timetable);
         holders.tell_voters(|epoch, voters| {
-            let is_made = motion::suits(self, voters)
+            // Whoever seconds a motion takes its epoch to have settled.
+            let is_made = epoch <= timely
+                && motion::suits(self, voters)
                 && relay.can_move(voters)
                 && motion::make(self, epoch, voters);
             if is_made {
@@ -43,7 +54,7 @@ impl Node {
             }
             is_made
         });
-        relay.settle(holders.agreed(), now);
+        relay.settle(holders.agreed().min(timely), now);
         if Some(holders.news()) != news {
             self.roll_changed.notify_one();
         }
@@ -55,7 +66,11 @@ impl Node {
         self.act(|_, _| ());
         let core = self.core.lock();
         let holders = core.holders.as_ref().filter(|_| core.relay.is_leading())?;
-        let roll = holders.roll(self.newest.get(), &self.membership.current.load());
+        let left = self.timetable.lock().ready(self.host.boot_clock()).left;
+        let mut roll = holders.roll(self.newest.get(), &self.membership.current.load(), left);
+        if self.host.has_bug(Bug::LeaseFromReleased) {
+            roll.floor = core.relay.pulse().settled;
+        }
         Some((roll, holders.next_call(Instant::now())))
     }
 
@@ -103,6 +118,7 @@ impl Local for Node {
             if core.relay.lead(term, clock, everywhere, now) {
                 let (last, membership) = (core.holders.as_ref(), self.membership.current.load());
                 let settled = core.relay.pulse().settled;
+                self.timetable.lock().begin((term, newest), settled);
                 let holders = Holders::new((term, newest), settled, last, &membership, now);
                 let holders = core.holders.insert(holders);
                 if self.host.has_bug(Bug::NewRootIgnoresLeases) {

@@ -20,12 +20,11 @@ pub(crate) struct Watermark {
 
 impl Watermark {
     pub fn get(&self) -> Epoch {
-        Epoch(self.epoch.load(Ordering::Acquire))
+        Epoch(self.epoch.load(Ordering::SeqCst))
     }
 
     pub(super) fn raise(&self, epoch: Epoch) {
-        if epoch > self.get() {
-            self.epoch.store(epoch.0, Ordering::Release);
+        if epoch > self.get() && self.epoch.fetch_max(epoch.0, Ordering::SeqCst) < epoch.0 {
             self.risen.notify_waiters();
         }
     }

@@ -18,8 +18,6 @@ pub(super) enum Audience<'a> {
     All,
     /// Those to whom it is news.
     Untold,
-    /// Those of them that wait for it.
-    Waiters,
     Voters(&'a [Address]),
 }
 
@@ -27,8 +25,7 @@ struct Child {
     address: Address,
     heard: Instant,
     account: Account,
-    /// What it waits for to settle, and what it was last told had.
-    awaited: Epoch,
+    /// What it was last told had settled.
     settled: Epoch,
     height: u8,
     is_excused: bool,
@@ -43,6 +40,8 @@ pub(super) struct Children {
     /// Whoever is not done with this epoch has been waited for long enough.
     overdue: Epoch,
     has_new_roll: bool,
+    /// One has come or gone since this was last asked.
+    has_changed: bool,
     /// When they were all last sent something.
     pub told: Instant,
     /// What stamps count from.
@@ -56,6 +55,7 @@ impl Children {
             arrivals: VecDeque::new(),
             overdue: epoch,
             has_new_roll: false,
+            has_changed: false,
             told: now,
             started: now,
         }
@@ -73,12 +73,16 @@ impl Children {
         self.by_id.values().map(|child| child.address.clone()).collect()
     }
 
+    /// The same, if one has come or gone since this was last asked.
+    pub fn take_new_addresses(&mut self) -> Option<Vec<Address>> {
+        std::mem::take(&mut self.has_changed).then(|| self.addresses())
+    }
+
     /// Whom to tell that this epoch has settled, or is moved.
     pub fn tell(&mut self, settled: Epoch, audience: Audience) -> Vec<Address> {
         let is_due = |child: &&mut Child| match audience {
             Audience::All => true,
             Audience::Untold => child.settled < settled,
-            Audience::Waiters => child.settled < settled.min(child.awaited),
             Audience::Voters(voters) => voters.contains(&child.address),
         };
         let tell = |child: &mut Child| {
@@ -109,12 +113,12 @@ impl Children {
     /// Takes in all but the parcels. Returns whether the child is new.
     pub fn hear(&mut self, address: &Address, news: &mut News, now: Instant) -> bool {
         let (is_new, stamp) = (!self.by_id.contains_key(&news.from), self.stamp(now));
+        self.has_changed |= is_new;
         self.has_new_roll |= news.attendance.is_some();
         let child = self.by_id.entry(news.from).or_insert_with(|| Child {
             address: address.clone(),
             heard: now,
             account: Account::default(),
-            awaited: Epoch(0),
             settled: Epoch(0),
             height: 0,
             is_excused: false,
@@ -122,7 +126,6 @@ impl Children {
             round_trip: Median::default(),
         });
         (child.heard, child.height) = (now, news.height);
-        child.awaited = child.awaited.max(news.awaited);
         if news.account.done > child.account.done {
             child.account = std::mem::take(&mut news.account);
         } else if news.account.done == child.account.done {
@@ -135,11 +138,12 @@ impl Children {
     }
 
     pub fn remove(&mut self, child: NodeId) {
-        self.by_id.remove(&child);
+        self.has_changed |= self.by_id.remove(&child).is_some();
     }
 
     pub fn drop_silent(&mut self, silence: Duration, now: Instant) {
-        self.by_id.retain(|_, child| now < child.heard + silence);
+        self.has_changed |=
+            self.by_id.extract_if(.., |_, it| now >= it.heard + silence).count() > 0;
     }
 
     pub fn arrived(&mut self, epoch: Epoch, now: Instant) {

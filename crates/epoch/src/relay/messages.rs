@@ -68,8 +68,6 @@ pub(crate) struct Down {
     pub sent: Stamp,
     /// `None` while the cluster is quiet.
     pub tick: Option<Phase>,
-    /// All its news is what has settled, so it goes on only to those who [wait for that](News::awaited).
-    pub is_for_waiters: bool,
     /// From the root: an epoch that has settled once another voter [seconds](crate::lease::motion) it.
     pub motion: Option<Epoch>,
     /// Frames that may still be on [their way](super::heavy), so that to lack one is no gap.
@@ -100,8 +98,6 @@ pub(crate) struct Account {
 pub(crate) struct News {
     pub from: NodeId,
     pub account: Account,
-    /// The newest epoch that anyone in the subtree has waited for to settle.
-    pub awaited: Epoch,
     /// The newest that the sender knows to have settled, which it may have [seconded](crate::lease::motion).
     pub settled: Epoch,
     pub through: Option<Through>,

@@ -94,7 +94,6 @@ struct Told {
     /// How many nodes that covered.
     covered: u32,
     schema: Option<Epoch>,
-    awaited: Epoch,
     /// What the next message has to say at once.
     has_seconded: bool,
     through: Option<Through>,
@@ -126,8 +125,6 @@ pub(crate) struct Relay {
     muster: Muster,
     /// See [`Down::motion`].
     motion: Epoch,
-    /// See [`News::awaited`].
-    awaited: Epoch,
     told: Told,
     next_heartbeat: Instant,
     outputs: Vec<Output>,
@@ -154,7 +151,6 @@ impl Relay {
             hold: Hold::new(),
             muster: Muster::default(),
             motion: Epoch(0),
-            awaited: Epoch(0),
             told: Told::default(),
             next_heartbeat: now,
             outputs: Vec::new(),
@@ -253,13 +249,14 @@ impl Relay {
         elected
     }
 
-    /// For the root, once every node shows `epoch` or has no lease.
+    /// For the root, once `epoch` is released.
     pub fn settle(&mut self, epoch: Epoch, now: Instant) {
         if epoch > self.pulse.settled {
             self.pulse.settled = epoch;
             self.beat(now);
-            let audience = if self.is_sparing() { Audience::Waiters } else { Audience::Untold };
-            self.tell(epoch, audience, now);
+            if !self.has_words() {
+                self.tell(epoch, Audience::Untold, now);
+            }
         }
     }
 
@@ -302,33 +299,25 @@ impl Relay {
         }
     }
 
-    /// Someone here is waiting for `epoch` to settle.
-    pub fn await_settling(&mut self, epoch: Epoch, now: Instant) {
-        self.awaited = self.awaited.max(epoch);
-        self.pass_up(false, now);
-    }
-
     /// Whether the tree has relays.
     fn is_deep(&self) -> bool {
         self.config.is_deep(&self.membership)
     }
 
-    /// Whether only those who wait are told at once what has settled. Most nodes of a large cluster have
-    /// no write in an epoch, and while it is busy the next frame tells them soon enough.
-    fn is_sparing(&self) -> bool {
+    /// For the root: whether it keeps a [schedule](crate::schedule), whose words then tell of each release.
+    pub fn has_words(&self) -> bool {
         self.is_deep() && self.metronome.tick().is_some()
     }
 
-    fn tell_waiters(&mut self, now: Instant) {
-        self.tell(self.pulse.settled, Audience::Waiters, now);
+    /// All the children, if one has come or gone since this was last asked.
+    pub fn take_new_children(&mut self) -> Option<Vec<Address>> {
+        self.children.take_new_addresses()
     }
 
     fn tell(&mut self, epoch: Epoch, audience: Audience, now: Instant) {
         let to = self.children.tell(epoch, audience);
         if !to.is_empty() {
-            let is_for_waiters = matches!(audience, Audience::Waiters);
-            let down = Down { is_for_waiters, ..self.down(Bundle::default(), now) };
-            self.outputs.push(Output::Down(to, down));
+            self.outputs.push(Output::Down(to, self.down(Bundle::default(), now)));
         }
     }
 
@@ -372,10 +361,7 @@ impl Relay {
         if fresh && (!was_in_touch || down.pulse.term > old.term) {
             self.outputs.push(Output::Rerouted);
         }
-        if down.is_for_waiters {
-            self.tell_waiters(now);
-        }
-        fresh && !down.is_for_waiters
+        fresh
     }
 
     /// Whether the frame of `epoch` may yet come from a relay that has those `in_transit`. Only the parent
@@ -455,8 +441,6 @@ impl Relay {
                     self.in_transit.forget_sent();
                     self.reply(address, now);
                 }
-                self.awaited = self.awaited.max(news.awaited);
-                self.tell_waiters(now);
                 for (hops, parcel) in news.parcels {
                     self.carry(hops.saturating_add(1), parcel, now);
                 }
@@ -588,7 +572,6 @@ impl Relay {
             history: self.at.history,
             sent: self.children.stamp(now),
             tick: self.metronome.tick().map(|it| Phase::of(it, now + self.children.usual_delay())),
-            is_for_waiters: false,
             motion: Some(self.motion).filter(|it| self.leading && *it > pulse.settled),
             in_transit: self.in_transit.epochs(now),
             frames,
@@ -738,14 +721,11 @@ impl Relay {
             }
             return self.outputs.push(Output::Account(account));
         }
-        // A wait that began before this node was done with its epoch is told along with that.
-        let known = self.told.awaited.max(self.pulse.settled);
-        let asks = self.is_sparing() && known < self.awaited && self.awaited <= self.told.done;
         let through = self.told.through.take();
         let is_due = std::mem::take(&mut self.told.has_seconded)
             || through.is_some()
             || self.hold.due().is_some_and(|due| due <= now);
-        if progressed || call_roll || asks || is_due {
+        if progressed || call_roll || is_due {
             self.send_up(account, (attendance, through), now);
         }
     }
@@ -759,21 +739,9 @@ impl Relay {
         let (is_excused, parcels) =
             (self.is_excused && self.children.is_empty(), self.hold.take(now));
         let Some((parent, echo)) = self.parents.echo(now) else { return };
-        let (from, height, awaited) = (self.me, self.children.height(), self.awaited);
-        self.told.awaited = awaited;
-        let settled = self.pulse.settled;
-        let news = News {
-            from,
-            account,
-            awaited,
-            settled,
-            through,
-            height,
-            is_excused,
-            echo,
-            attendance,
-            parcels,
-        };
+        let (from, height, settled) = (self.me, self.children.height(), self.pulse.settled);
+        let news =
+            News { from, account, settled, through, height, is_excused, echo, attendance, parcels };
         self.outputs.push(Output::Up(parent, Up::News(news)));
     }
 }
@@ -789,7 +757,6 @@ mod tests {
         Up::News(News {
             from,
             account,
-            awaited: Epoch(0),
             settled: Epoch(0),
             through: None,
             height: 0,

@@ -306,7 +306,7 @@ impl Sequencer {
                 is_sound: self.witness.is_sound.clone(),
             };
             let group = self.replicas.open(GROUP, founders, machine);
-            (group.clone(), self.host.spawn(self.clone().run(group)))
+            (group.clone(), self.host.spawn_control(self.clone().run(group)))
         });
         group.clone()
     }

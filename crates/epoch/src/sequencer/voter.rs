@@ -5,18 +5,19 @@
 use std::sync::Arc;
 
 use tokio::time::Instant;
-use tributary_host::Host;
+use tributary_host::{Host, Responder};
 
 use super::service::Sequencer;
 use crate::Epoch;
-use crate::lease::register::{Extend, Extension, Ground, Plea, Roll, Settled};
+use crate::lease::register::{Extend, Extension, Ground, Note, Plea, Promise, Roll, Settled};
 
 pub(super) fn serve(host: &Host, sequencer: &Arc<Sequencer>) {
     let this = sequencer.clone();
-    host.on_request(move |_, roll: Roll, responder| {
-        let note = |status| this.leases.lock().note(roll, &status, Instant::now());
-        responder.reply(this.replica().map(|group| group.status()).and_then(note));
+    host.on_request(move |_, promise, responder: Responder<Promise>| {
+        responder.reply(this.note_promise(&promise));
     });
+    let this = sequencer.clone();
+    host.on_request(move |_, roll: Roll, responder| responder.reply(this.note_roll(roll)));
     let this = sequencer.clone();
     host.on_request(move |_, Settled(epoch), responder| {
         responder.reply(this.note_settled(epoch));
@@ -28,6 +29,12 @@ pub(super) fn serve(host: &Host, sequencer: &Arc<Sequencer>) {
 }
 
 impl Sequencer {
+    /// `None` unless this node is one of the roll's voters, and knows of no later root.
+    pub(crate) fn note_roll(&self, roll: Roll) -> Option<Note> {
+        let status = self.replica()?.status();
+        self.leases.lock().note(roll, &status, Instant::now())
+    }
+
     /// `None` unless this node is a voter, and knows who may hold one.
     pub(crate) fn extend_leases(&self, pleas: &[Plea]) -> Option<Extension> {
         let status = self.replica()?.status();
@@ -37,6 +44,12 @@ impl Sequencer {
     /// `None` unless this node is a voter, and knows what it may have forgotten.
     pub(crate) fn note_settled(&self, epoch: Epoch) -> Option<Ground> {
         let status = self.replica()?.status();
-        self.leases.lock().ground(epoch, &status)
+        self.leases.lock().ground(epoch, &status, Instant::now())
+    }
+
+    /// Returns whether it has, as one of the promise's voters.
+    pub(crate) fn note_promise(&self, promise: &Promise) -> bool {
+        let status = self.replica().map(|group| group.status());
+        status.is_some_and(|it| self.leases.lock().note_promise(promise, &it, Instant::now()))
     }
 }

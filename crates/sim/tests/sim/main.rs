@@ -85,3 +85,4 @@ mod untold;
 mod upgrades;
 mod watchers;
 mod watches;
+mod words;

@@ -24,7 +24,7 @@ fn term(fleet: &Fleet, node: usize) -> u64 {
 }
 
 /// Writes overlap meanwhile, so that the cluster has a tick.
-async fn busy<T>(fleet: &Fleet, story: impl Future<Output = T>) -> T {
+pub async fn busy<T>(fleet: &Fleet, story: impl Future<Output = T>) -> T {
     let write = async |thread: u32| {
         let node = outsider(fleet);
         let (mut writer, host) = (fleet.connect(node).unwrap(), fleet.node(node).unwrap().host);
@@ -107,27 +107,36 @@ async fn a_reading_says_nothing_of_the_next_root() {
             sleep(MS).await;
         }
         let wrong = watch(fleet, root(fleet), 0).await.0;
-        assert_eq!(watch(fleet, root(fleet), 0).await, (0, 0));
-        wrong
+        let (still_wrong, missing) = watch(fleet, root(fleet), 0).await;
+        wrong + still_wrong + missing + stage.total(DISAGREEMENTS) as usize
     };
     assert_needs(Bug::ClockOfAnotherTerm, story).await;
 }
 
-/// The first two are made to run fast by their time daemons. The last has a crystal that is, which it cannot see.
+/// Its time daemon adds 0.5%, which it can see. The doubt grows, and the bounds hold.
 #[tokio::test(start_paused = true)]
-async fn a_clock_that_runs_too_fast_gives_no_bounds_until_it_is_right_again() {
-    for (is_root, rates) in [(false, [0, 500]), (true, [0, 500]), (false, [20_000, 0])] {
-        let stage = stage(12, None).await;
-        let (fleet, root) = (&stage.fleet, root(&stage.fleet));
-        let address = fleet.address(if is_root { root } else { outsider(fleet) });
-        fleet.network.set_clock_rates(&address, rates);
-        assert_eq!(
-            watch(fleet, root, 3000).await,
-            (0, if is_root { 1200 } else { 100 }),
-            "{rates:?}"
-        );
-        assert_eq!(stage.total(DISAGREEMENTS) > 0, rates[0] > 0);
-        fleet.network.set_clock_rates(&address, [0, 0]);
-        assert_eq!(watch(fleet, root, 4000).await, (0, 0));
+async fn bounds_allow_for_a_time_daemon_on_either_side() {
+    for is_root in [false, true] {
+        let story = async |bug| {
+            let stage = stage(12, bug).await;
+            let (fleet, root) = (&stage.fleet, root(&stage.fleet));
+            let address = fleet.address(if is_root { root } else { outsider(fleet) });
+            fleet.network.set_clock_rates(&address, [0, 5000]);
+            let (wrong, missing) = watch(fleet, root, 3000).await;
+            wrong + missing
+        };
+        assert_needs(Bug::ClockIgnoresSlew, story).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crystal_that_runs_too_fast_gives_no_bounds_until_it_is_right_again() {
+    let stage = stage(12, None).await;
+    let (fleet, root) = (&stage.fleet, root(&stage.fleet));
+    let address = fleet.address(outsider(fleet));
+    fleet.network.set_clock_rates(&address, [20_000, 0]);
+    assert_eq!(watch(fleet, root, 3000).await, (0, 100));
+    assert!(stage.total(DISAGREEMENTS) > 0);
+    fleet.network.set_clock_rates(&address, [0, 0]);
+    assert_eq!(watch(fleet, root, 4000).await, (0, 0));
 }

@@ -13,6 +13,8 @@ use crate::stage::Stage;
 const SYNCS: &str = "tributary_raft_sync_seconds_count";
 const REQUESTS: &str = "tributary_peer_received_total{type=\"shard.submit\"}";
 const MS: Duration = Duration::from_millis(1);
+/// Under relays, a write waits up to 13 ms for its release, in place of four hops for the roll and the way down.
+const RELEASE: Duration = Duration::from_millis(9);
 
 fn period() -> Duration {
     Layout::default().config.cluster.epochs.tick
@@ -75,7 +77,12 @@ async fn a_tick_takes_one_epoch_and_a_sync_on_each_node_and_each_voter() {
         assert!(times.iter().all(|time| *time <= 3 * period + hops * MS), "on {nodes} nodes");
         assert!(epochs <= 33, "{epochs} epochs on {nodes} nodes");
         assert!(syncs <= 33 * (nodes as u32 + voters), "{syncs} syncs on {nodes} nodes");
-        assert!(p99(&times) <= period * 5 / 4 + hops * MS, "{:?} on {nodes}", p99(&times));
+        let release = if nodes > 16 { RELEASE } else { Duration::ZERO };
+        assert!(
+            p99(&times) <= period * 5 / 4 + hops * MS + release,
+            "{:?} on {nodes}",
+            p99(&times)
+        );
     }
 }
 
@@ -147,17 +154,20 @@ async fn writes_are_gathered_only_as_far_as_some_node_is_short_of_time() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_node_without_writers_gets_one_message_in_a_tick_and_sends_one() {
+async fn a_node_without_writers_gets_one_message_in_a_tick_beside_the_words_and_sends_one() {
     let stage = stage(30, 30, None).await;
     let cluster = stage.fleet.node(0).unwrap().cluster;
     let [down, up] =
         ["down", "up"].map(|it| format!("tributary_peer_received_total{{type=\"epoch.{it}\"}}"));
     let before = (cluster.newest(), count(&stage, &down), count(&stage, &up));
+    let words = count(&stage, "tributary_peer_received_total{type=\"epoch.word\"}");
     let times = crowd(&stage, &[29], 2, 1).await;
-    assert!(p99(&times) <= period() * 25 / 16 + 17 * MS, "{:?}", p99(&times));
+    assert!(p99(&times) <= period() * 25 / 16 + 17 * MS + RELEASE, "{:?}", p99(&times));
     let most = 29 * (cluster.newest().0 - before.0.0) as u32 * 5 / 4;
     let sent = (count(&stage, &down) - before.1, count(&stage, &up) - before.2);
     assert!(sent.0 <= most && sent.1 <= most, "{sent:?} of {most}");
+    let words = count(&stage, "tributary_peer_received_total{type=\"epoch.word\"}") - words;
+    assert!(words <= 29 * 210, "{words}");
     sleep(150 * MS).await;
     assert!(stage.fleet.nodes().iter().all(|node| node.cluster.floor() == cluster.newest()));
 }

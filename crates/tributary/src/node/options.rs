@@ -135,6 +135,9 @@ pub struct Options {
     /// Log one JSON object to a line. TRIBUTARY_LOG=debug logs more
     #[arg(long, env = "TRIBUTARY_LOG_JSON")]
     pub(super) log_json: bool,
+    /// Have relays and words among more than this many nodes, to test them among few. It must be the same on all
+    #[arg(long, hide = true, default_value_t = Config::default().cluster.epochs.flat_nodes, env = "TRIBUTARY_FLAT_NODES")]
+    flat_nodes: usize,
     /// Break a promise on purpose, to test a checker. It needs the feature planted-bugs
     #[arg(long, hide = true, env = "TRIBUTARY_PLANTED_BUG")]
     pub(super) planted_bug: Option<Bug>,
@@ -201,6 +204,7 @@ impl Options {
         config.replicas.accepts_loss = self.accept_data_loss;
         config.replicas.skipped.clone_from(&self.skip_entry);
         config.replicas.apply_threads = self.threads().get().min(MAX_APPLY_THREADS);
+        config.cluster.epochs.flat_nodes = self.flat_nodes;
         config.cluster.epochs.inline_bytes = self.inline_size.0;
         let bytes = self.split_size.map(|size| size.0 as u64);
         let splitting = Splitting { bytes, operations: self.split_load };
