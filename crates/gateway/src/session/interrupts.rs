@@ -177,14 +177,18 @@ impl Canceller {
         mut work: Pin<&mut F>,
         check: impl Fn() -> SqlResult<()>,
     ) -> SqlResult<F::Output> {
-        let mut timer = pin!(sleep_until(self.deadline.at()));
+        // Most work ends in its first or second turn, which then take no timer and no look at the clock.
+        let (mut timer, mut before) = (pin!(None), Ok(()));
         let mut cancellation = pin!(self.waits.notified());
         poll_fn(|context| {
-            let before = check();
             if let Poll::Ready(output) = work.as_mut().poll(context) {
                 return Poll::Ready(Ok(output));
             }
             let (at, has_passed) = (self.deadline.at(), self.deadline.has_passed());
+            if timer.is_none() {
+                timer.set(Some(sleep_until(at)));
+            }
+            let mut timer = timer.as_mut().as_pin_mut().expect("it has just been set");
             if at != timer.deadline() {
                 timer.as_mut().reset(at);
             }
@@ -195,8 +199,11 @@ impl Canceller {
             match check() {
                 // The work has had a turn since, in which any call inside it has ended.
                 Err(error) if before.as_ref() == Err(&error) => return Poll::Ready(Err(error)),
-                Ok(()) if !has_rung => {}
-                _ => context.waker().wake_by_ref(),
+                Ok(()) if !has_rung => before = Ok(()),
+                now => {
+                    before = now;
+                    context.waker().wake_by_ref();
+                }
             }
             Poll::Pending
         })

@@ -52,6 +52,7 @@ mod vouch;
 mod watch;
 mod write;
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -79,8 +80,7 @@ use self::login::Login;
 pub use self::login::verifier_of;
 pub(crate) use self::migration::is_private;
 pub(crate) use self::portals::{Moment, Origin, Origins};
-use self::read::Reader;
-pub(crate) use self::read::Unfillable;
+pub(crate) use self::read::{Attempt, Begun, Reader, Unfillable};
 pub(crate) use self::replan::renew_older_plans;
 use self::report::Reports;
 pub(crate) use self::report::{reads_tables, report_fields, text_of, uncached_rows};
@@ -184,6 +184,16 @@ impl Session {
         Reader { shared, caller, blocks, out, unsent, next_sample }
     }
 
+    /// The statement of this name and a reader for it, if it matches a cache and need not be bound again.
+    #[inline]
+    pub(crate) fn reader_of(&mut self, name: &[u8]) -> Option<(&Arc<Prepared>, Reader<'_>)> {
+        let Session { shared, caller, blocks, out, unsent, next_sample, named, .. } = self;
+        let prepared = named.cached_read(name)?;
+        let is_current = blocks.is_current(prepared, caller.settings());
+        is_current
+            .then_some((prepared, Reader { shared, caller, blocks, out, unsent, next_sample }))
+    }
+
     pub(crate) fn writer(&mut self) -> Writer<'_> {
         let Session { shared, caller, blocks, out, unsent, deferred, .. } = self;
         Writer { shared, caller, blocks, out, unsent, deferred }
@@ -261,13 +271,23 @@ impl Session {
 
     /// Ends, with the reason, if it may hold locks and its role loses a right. Others must not go on waiting for it.
     pub(crate) fn revoked(&self) -> impl Future<Output = SqlError> + use<> {
-        let may_hold = self.blocks.is_open() || self.canceller().advisory.get().is_some();
-        let login = self.caller.settings().login.as_ref().filter(|_| may_hold);
+        let login = self.caller.settings().login.as_ref().filter(|_| self.may_hold_locks());
         let revoked = login.map(|login| Box::pin(login.revoked()));
         async move {
             let Some(revoked) = revoked else { return std::future::pending().await };
             revoked.await
         }
+    }
+
+    /// Whether neither [`Session::idled_out`] nor [`Session::revoked`] can end, and it has no watches.
+    pub(crate) fn waits_only_for_its_client(&self) -> bool {
+        !self.may_hold_locks()
+            && self.caller.settings().idle_timeout(false).is_none()
+            && self.watching.watches().is_none()
+    }
+
+    fn may_hold_locks(&self) -> bool {
+        self.blocks.is_open() || self.canceller().advisory.get().is_some()
     }
 
     /// Whether nothing has to be waited for before a statement is bound or read.
@@ -338,19 +358,50 @@ impl Session {
                 let calls = self.lasting_calls();
                 match self.reader().select(call, query, *locks, try_hit).await {
                     Ok(rows) => Ok(Done::Complete(Tag::counted("SELECT", rows))),
-                    Err(error) if self.lasting_calls() != calls => Err(error),
-                    Err(error) if !locks && self.is_outdated(call.prepared, &error) => {
-                        Box::pin(self.run(call, true)).await
-                    }
-                    Err(error) if !locks && self.is_overtaken(&error, began) => {
-                        Box::pin(tokio::time::sleep(catalog::OVERTAKEN_PAUSE)).await;
-                        Err(catalog::outdated())
-                    }
-                    Err(error) => Err(error),
+                    Err(error) if *locks || self.lasting_calls() != calls => Err(error),
+                    Err(error) => Box::pin(self.recover(call, error, began)).await,
                 }
             }
             _ => Box::pin(self.run_other(call)).await,
         }
+    }
+
+    /// After a plain query has failed. One that is [outdated](catalog::is_outdated) is left to the caller to run again.
+    async fn recover(
+        &mut self,
+        call: Call<'_>,
+        error: SqlError,
+        began: Instant,
+    ) -> SqlResult<Done> {
+        if self.is_outdated(call.prepared, &error) {
+            Box::pin(self.run(call, true)).await
+        } else if self.is_overtaken(&error, began) {
+            tokio::time::sleep(catalog::OVERTAKEN_PAUSE).await;
+            Err(catalog::outdated())
+        } else {
+            Err(error)
+        }
+    }
+
+    /// Like [`Session::run`], for a read that has just been [begun](Reader::attempt). It needs no supervision.
+    pub(crate) async fn finish_read(&mut self, call: Call<'_>, begun: Begun) -> SqlResult<Tag> {
+        let error = match self.reader().finish(call, begun).await {
+            Ok(rows) => return Ok(Tag::counted("SELECT", rows)),
+            Err(error) => error,
+        };
+        let again = async {
+            let canceller = self.canceller().clone();
+            let again = pin!(async {
+                match self.recover(call, error, canceller.deadline.began()).await {
+                    Err(error) if catalog::is_outdated(&error) && !self.caller.is_overdue() => {
+                        self.run(call, true).await
+                    }
+                    done => done,
+                }
+            });
+            canceller.supervise(again).await.flatten()
+        };
+        Ok(Box::pin(again).await?.tag(call.prepared))
     }
 
     fn warn_of_capped_staleness(&mut self) {

@@ -49,6 +49,21 @@ impl CachedRead<'_> {
     }
 }
 
+/// How far a cached read has got without waiting.
+pub enum Attempt {
+    Answered(Tag),
+    Begun(Begun),
+}
+
+/// A read whose cache has been asked.
+#[derive(Clone, Copy)]
+pub struct Begun {
+    /// Where its rows start in the output.
+    pub start: usize,
+    /// Of those rows, whose last change has yet to settle. `None` for a miss, which has none.
+    served: Option<Served>,
+}
+
 /// Whether a read that failed so through its cache might succeed without. A fill holds all its rows at
 /// once, where an uncached read may stream them. And it evaluates more than the query has to: spare
 /// rows past a limit, and a lookup's key before the conditions that guard it.
@@ -176,6 +191,19 @@ impl Reader<'_> {
     /// Answers from this node's memory, if it can. The session must be at rest.
     pub fn hit(&mut self, call: Call) -> Option<Tag> {
         self.caller.unsettled = None;
+        let Begun { start, served } = match self.attempt(call)? {
+            Attempt::Answered(tag) => return Some(tag),
+            Attempt::Begun(begun) => begun,
+        };
+        let version = call.prepared.catalog.version;
+        self.caller.unsettled = Some(Box::new((served?, self.out.0[start..].into(), version)));
+        self.out.take_back(start);
+        None
+    }
+
+    /// The same for a caller who can [finish](Self::finish) the read before anything else is done with the session.
+    #[inline]
+    pub fn attempt(&mut self, call: Call) -> Option<Attempt> {
         if self.blocks.will_take_snapshot(self.caller.settings()) {
             let seen = self.caller.idle_epoch().max(Epoch(call.prepared.catalog.since));
             let snapshot = seen.max(self.caller.bound());
@@ -190,16 +218,27 @@ impl Reader<'_> {
         {
             return None;
         }
-        let served = self.resident(&cached, call)?;
-        if self.caller.is_ahead(served.since) && matches!(cached.at, At::Latest(_)) {
-            let version = call.prepared.catalog.version;
-            self.caller.unsettled = Some(Box::new((served, self.out.0[start..].into(), version)));
-            self.out.take_back(start);
-            return None;
+        let served = self.resident(&cached, call);
+        match served.filter(|served| !self.must_hold(&cached, served)) {
+            Some(served) => {
+                let rows = self.release(call, start, served).ok()?;
+                Some(Attempt::Answered(Tag::counted("SELECT", rows)))
+            }
+            None => Some(Attempt::Begun(Begun { start, served })),
         }
-        formats::finish(self.out, start, call.prepared, call.formats).ok()?;
-        call.finish_rows(start, self.caller.settings(), self.out, self.unsent).ok()?;
-        Some(Tag::counted("SELECT", self.served(served)))
+    }
+
+    #[inline]
+    fn must_hold(&self, cached: &CachedRead, served: &Served) -> bool {
+        self.caller.is_ahead(served.since) && matches!(cached.at, At::Latest(_))
+    }
+
+    /// Readies the rows from `start` on for the client, and returns their number.
+    #[inline]
+    fn release(&mut self, call: Call, start: usize, served: Served) -> SqlResult<u64> {
+        formats::finish(self.out, start, call.prepared, call.formats)?;
+        call.finish_rows(start, self.caller.settings(), self.out, self.unsent)?;
+        Ok(self.served(served))
     }
 
     /// Whether a query asks at most what this node knows of the cluster, which an operator needs most when it is
@@ -258,45 +297,72 @@ impl Reader<'_> {
         let Some(cached) = self.cached(call) else {
             return Ok(Box::pin(self.select_uncached(call, query, locks, None)).await?.len() as u64);
         };
-        let length = self.out.0.len();
-        let mut served = match unsettled {
+        let start = self.out.0.len();
+        let served = match unsettled {
             Some(hit) => {
                 self.out.0.extend_from_slice(&hit.1);
-                hit.0
+                Some(hit.0)
             }
-            None if try_hit && let Some(served) = self.resident(&cached, call) => served,
-            None => self.miss(call, (query, locks), &cached).await?,
+            None => try_hit.then(|| self.resident(&cached, call)).flatten(),
         };
-        if self.caller.is_ahead(served.since) && matches!(cached.at, At::Latest(_)) {
-            let (request, seen) = (cached.request(), self.caller.progress.epoch());
-            let held = async {
-                let (caller, out) = (&mut *self.caller, (&mut self.out.0, length));
-                let earlier = pin!(self.shared.views.settle(&request, (served, seen), out));
-                let earlier = caller.canceller.guard(earlier).await?;
-                let earlier = earlier.map_err(cut_off)?;
-                caller.await_ground(earlier.since).await.map(|()| earlier)
-            };
+        Box::pin(self.complete(call, &cached, Begun { start, served })).await
+    }
+
+    /// Returns the number of rows. Every wait in it ends by itself if the statement has to.
+    pub async fn finish(&mut self, call: Call<'_>, begun: Begun) -> SqlResult<u64> {
+        self.caller.progress.raise(Epoch(call.prepared.catalog.since));
+        let Some(cached) = self.cached(call) else {
+            self.out.take_back(begun.start);
+            return Err(outdated());
+        };
+        self.complete(call, &cached, begun).await
+    }
+
+    async fn complete(
+        &mut self,
+        call: Call<'_>,
+        cached: &CachedRead<'_>,
+        Begun { start, served }: Begun,
+    ) -> SqlResult<u64> {
+        let mut served = match served {
+            Some(served) => served,
+            None => self.miss(call, cached).await?,
+        };
+        if self.must_hold(cached, &served) {
             let (began, since) = (Instant::now(), served.since);
-            served = Box::pin(held).await.inspect_err(|_| self.out.take_back(length))?;
+            let held = self.hold(cached, start, served).await;
+            served = held.inspect_err(|_| self.out.take_back(start))?;
             self.shared.cluster.count_held_read(began.elapsed(), served.since < since);
         }
-        if !self.is_described(&cached, call, &served) {
-            self.out.take_back(length);
+        if !self.is_described(cached, call, &served) {
+            self.out.take_back(start);
             // A migration that cannot move on to the new catalog has to fail instead.
             return epoch_now(self.caller, self.blocks, &call.prepared.catalog)
                 .and(Err(outdated()));
         }
-        formats::finish(self.out, length, call.prepared, call.formats)?;
-        call.finish_rows(length, self.caller.settings(), self.out, self.unsent)?;
-        Ok(self.served(served))
+        self.release(call, start, served)
     }
 
-    async fn miss(
+    /// Waits until the rows from `start` on may be shown, or puts earlier ones in their place.
+    async fn hold(
         &mut self,
-        call: Call<'_>,
-        (query, locks): (&Query, bool),
         cached: &CachedRead<'_>,
+        start: usize,
+        served: Served,
     ) -> SqlResult<Served> {
+        let (request, seen) = (cached.request(), self.caller.progress.epoch());
+        let earlier = {
+            let out = (&mut self.out.0, start);
+            let earlier = pin!(self.shared.views.settle(&request, (served, seen), out));
+            self.caller.canceller.guard(earlier).await?.map_err(cut_off)?
+        };
+        if self.caller.is_ahead(earlier.since) {
+            Box::pin(self.caller.await_ground(earlier.since)).await?;
+        }
+        Ok(earlier)
+    }
+
+    async fn miss(&mut self, call: Call<'_>, cached: &CachedRead<'_>) -> SqlResult<Served> {
         let (request, views) = (cached.request(), &self.shared.views);
         let (started, length) = (Instant::now(), self.out.0.len());
         let served = {
@@ -312,11 +378,11 @@ impl Reader<'_> {
         match served.inspect_err(|_| self.out.take_back(length)) {
             // Making a cache must not turn an answer into an error.
             Err(error) if may_be_the_plans_own(error.state) => {
-                let served = Box::pin(self.select_unfillable(call, query, locks, cached)).await;
+                let served = Box::pin(self.select_unfillable(call, cached)).await;
                 served.inspect(|_| cached.cache.note_bypass(error))
             }
             Err(error) if self.lacks_source(cached, &error) => {
-                Box::pin(self.select_unfillable(call, query, locks, cached)).await
+                Box::pin(self.select_unfillable(call, cached)).await
             }
             served => served,
         }

@@ -311,6 +311,8 @@ pub struct Settings {
     pub canceller: Arc<Canceller>,
     // Worked out on each change, since every statement needs them.
     timeout: Duration,
+    has_chosen_timeout: bool,
+    max_staleness: Duration,
     /// Outside a transaction, and in one.
     idle_timeouts: [Option<Duration>; 2],
     waits_until_visible: bool,
@@ -334,6 +336,8 @@ impl Default for Settings {
             login: None,
             canceller: Arc::default(),
             timeout: NO_TIMEOUT,
+            has_chosen_timeout: false,
+            max_staleness: Duration::ZERO,
             idle_timeouts: [None; 2],
             waits_until_visible: true,
             isolation: Isolation::default(),
@@ -382,7 +386,7 @@ impl Settings {
 
     /// Whether the client has asked for a timeout. The default is not meant for DDL and `COPY`.
     pub fn has_chosen_timeout(&self) -> bool {
-        self.chosen(STATEMENT_TIMEOUT).is_some() && self.timeout != NO_TIMEOUT
+        self.has_chosen_timeout
     }
 
     /// Whether `RESET ALL` could change the modes of later transactions.
@@ -398,7 +402,7 @@ impl Settings {
 
     /// What the session has asked for. Its node may allow less.
     pub fn max_staleness(&self) -> Duration {
-        self.limit(staleness::SETTING).unwrap_or_default()
+        self.max_staleness
     }
 
     pub fn idle_timeout(&self, in_transaction: bool) -> Option<Duration> {
@@ -543,6 +547,9 @@ impl Settings {
 
     fn refresh(&mut self) {
         self.timeout = self.limit(STATEMENT_TIMEOUT).unwrap_or(NO_TIMEOUT);
+        self.has_chosen_timeout =
+            self.chosen(STATEMENT_TIMEOUT).is_some() && self.timeout != NO_TIMEOUT;
+        self.max_staleness = self.limit(staleness::SETTING).unwrap_or_default();
         self.idle_timeouts = ["idle_session_timeout", "idle_in_transaction_session_timeout"]
             .map(|it| self.limit(it));
         // Even `off` waits for a majority: no setting may lose an acknowledged write.

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tokio::sync::Semaphore;
-use tributary_host::workers::footprint;
 use tributary_sql::{Parsed, Statement, Template};
 use tributary_value::heap::{self, Claim};
 use tributary_value::share::Share;
@@ -38,9 +37,15 @@ pub struct Held(pub Arc<Prepared>);
 /// mapped page, which makes a vectorised `memcmp` of it take a hundred times as long.
 pub type Name = SmallVec<[u8; 24]>;
 
+struct Entry {
+    held: Arc<Held>,
+    /// The same statement, if it matches a cache. A hit then has one cold line less to wait for.
+    cached_read: Option<Arc<Prepared>>,
+}
+
 #[derive(Default)]
 pub struct Named {
-    statements: FxHashMap<Name, Arc<Held>>,
+    statements: FxHashMap<Name, Entry>,
     bytes: usize,
     /// Of the names and their entries. Each statement has a claim of its own.
     own_bytes: usize,
@@ -53,14 +58,22 @@ pub struct Named {
 
 impl Named {
     fn get(&self, name: &[u8]) -> SqlResult<&Arc<Held>> {
-        self.statements.get(name).ok_or_else(|| no_such_statement(name))
+        self.statements.get(name).map(|it| &it.held).ok_or_else(|| no_such_statement(name))
+    }
+
+    /// For a `Bind`: the statement, if it matches a cache. It may be of an older catalog.
+    #[inline]
+    pub fn cached_read(&mut self, name: &[u8]) -> Option<&Arc<Prepared>> {
+        self.is_fresh &= name.is_empty();
+        self.statements.get(name)?.cached_read.as_ref()
     }
 
     fn insert(&mut self, name: &[u8], prepared: Arc<Prepared>) {
         self.remove(name);
         self.bytes += name.len() + prepared.weight();
         self.own_bytes += name.len() + ENTRY_BYTES;
-        self.statements.insert(name.into(), Arc::new(Held(prepared)));
+        let cached_read = prepared.matches_a_cache().then(|| prepared.clone());
+        self.statements.insert(name.into(), Entry { held: Arc::new(Held(prepared)), cached_read });
     }
 
     /// Only the empty name may be given again without being freed first.
@@ -98,7 +111,7 @@ impl Named {
     /// Leaves the unnamed statement, which may be the one that asked for this.
     pub fn clear(&mut self) {
         if let Some(unnamed) = std::mem::take(self).statements.get(&b""[..]) {
-            self.insert(b"", unnamed.0.clone());
+            self.insert(b"", unnamed.held.0.clone());
         }
     }
 
@@ -114,7 +127,7 @@ impl Named {
     }
 
     pub fn remove(&mut self, name: &[u8]) -> bool {
-        let Some(held) = self.statements.remove(name) else { return false };
+        let Some(Entry { held, .. }) = self.statements.remove(name) else { return false };
         self.bytes -= name.len() + held.0.weight();
         self.own_bytes -= name.len() + ENTRY_BYTES;
         _ = self.claim.resize(self.own_bytes);
@@ -412,10 +425,6 @@ impl<'a> Binder<'a> {
     pub fn statement(self, name: &[u8]) -> SqlResult<&'a Arc<Held>> {
         self.named.is_fresh &= name.is_empty();
         let held = self.named.get(name)?;
-        if !name.is_empty() {
-            footprint::touches(held);
-            footprint::touches(&**held);
-        }
         self.blocks.admit(held.0.parsed.as_ref())?;
         if let Some(new) = self.rebound(&held.0)? {
             self.named.insert(name, new);

@@ -90,11 +90,16 @@ impl Connections {
         self.open.lock().get(&key).inspect(|connection| connection.canceller.cancel()).is_some()
     }
 
-    /// Ends when the node is shutting down. It registers no waker, since it is polled for every
-    /// request: [`Connections::close_all`] wakes every connection's task instead.
+    /// Whether the node is shutting down. [`Connections::close_all`] wakes every connection's task to see that.
+    #[inline]
+    pub fn is_closing(&self) -> bool {
+        self.closing.load(Ordering::Relaxed)
+    }
+
+    /// Ends once it [is](Self::is_closing).
     pub async fn closing(&self) {
-        let is_closing = || self.closing.load(Ordering::Relaxed);
-        std::future::poll_fn(|_| if is_closing() { Poll::Ready(()) } else { Poll::Pending }).await;
+        std::future::poll_fn(|_| if self.is_closing() { Poll::Ready(()) } else { Poll::Pending })
+            .await;
     }
 
     pub async fn close_all(&self) {

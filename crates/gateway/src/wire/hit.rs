@@ -1,9 +1,12 @@
-//! A whole request for a cached read, answered in one pass and with no portal.
+//! A whole request for a cached read, taken in one pass and with no portal.
 //!
 //! It is a simple query, or `Bind`, perhaps `Describe`, `Execute` and `Sync` of the unnamed portal.
 //! Outside a transaction nothing of that portal would be left afterwards, so its parameters stay on the stack.
+//! They move to the heap only if the read has to wait, for another node or for its epoch's release.
 //!
-//! Invariant: a request that is not answered here leaves no output, and is then taken message by message.
+//! Invariant: a request that is [declined](Outcome::Declined) leaves no output, and is then taken message by message.
+
+use std::sync::Arc;
 
 use smallvec::SmallVec;
 use tributary_value::wire::Format;
@@ -13,51 +16,65 @@ use super::portal::read_bind;
 use super::protocol::QUERY;
 use crate::Session;
 use crate::codec::{Body, HEADER_BYTES, Signal};
-use crate::session::Call;
+use crate::prepared::Prepared;
+use crate::session::{Attempt, Begun, Call, Reader};
 
 /// These are about the unnamed portal, and ask for all of its rows.
 const DESCRIBE: &[u8] = b"D\0\0\0\x06P\0";
 const EXECUTE_AND_SYNC: &[u8] = b"E\0\0\0\x09\0\0\0\0\0S\0\0\0\x04";
 
+type Params = SmallVec<[Value; 4]>;
+type Formats = SmallVec<[Format; 32]>;
+
 pub enum Outcome {
-    /// All but its `ReadyForQuery` is in the output. The request had so many bytes.
-    Answered(usize),
-    /// Its cache was asked, and must not count it again.
-    Missed,
+    /// All but its `ReadyForQuery` is in the output.
+    Answered,
+    Waits(Box<Waiting>),
+    /// Its cache may have been asked, and must not count it again.
+    Declined,
 }
 
-/// For the request that `input` starts with, whose first message is a `Bind` or a `Query` of `size` bytes.
-/// `None` if it is no cached read of that form. The session must be at rest, with no transaction or portal.
-pub fn answer(session: &mut Session, input: &[u8], size: usize) -> Option<Outcome> {
-    let (body, start) = (Body(&input[HEADER_BYTES..size]), session.out.0.len());
-    let (is_hit, rest) = if input[0] == QUERY {
-        (simple(session, body)?, &input[size..])
-    } else {
-        let described = input[size..].strip_prefix(DESCRIBE);
-        let rest = described.unwrap_or(&input[size..]).strip_prefix(EXECUTE_AND_SYNC)?;
-        (extended(session, body, described.is_some())?, rest)
-    };
-    if !is_hit {
-        session.out.take_back(start);
-        return Some(Outcome::Missed);
+/// A request whose reply has been begun.
+pub struct Waiting {
+    prepared: Arc<Prepared>,
+    params: Params,
+    formats: Formats,
+    pub begun: Begun,
+    /// How much of the output is for earlier requests.
+    pub earlier: usize,
+}
+
+impl Waiting {
+    pub fn call(&self) -> Call<'_> {
+        Call { prepared: &self.prepared, params: &self.params, formats: &self.formats }
     }
-    Some(Outcome::Answered(input.len() - rest.len()))
 }
 
-fn extended(session: &mut Session, mut body: Body, describes: bool) -> Option<bool> {
+/// For the request that `input` starts with, whose first message is a `Bind` or a `Query` of `size` bytes. Also returns
+/// the request's length. `None` if it is no cached read of that form. The session must be at rest, with no
+/// transaction or portal.
+pub fn answer(session: &mut Session, input: &[u8], size: usize) -> Option<(Outcome, usize)> {
+    let (body, later) = (Body(&input[HEADER_BYTES..size]), &input[size..]);
+    if input[0] == QUERY {
+        return Some((simple(session, body)?, size));
+    }
+    let described = later.strip_prefix(DESCRIBE);
+    let rest = described.unwrap_or(later).strip_prefix(EXECUTE_AND_SYNC)?;
+    Some((extended(session, body, described.is_some())?, input.len() - rest.len()))
+}
+
+fn extended(session: &mut Session, mut body: Body, describes: bool) -> Option<Outcome> {
     body.name().ok().filter(|portal| portal.is_empty())?;
-    let statement = session.binder().statement(body.name().ok()?).ok()?;
-    let statement = statement.0.matches_a_cache().then(|| statement.clone())?;
-    let mut params = SmallVec::<[Value; 4]>::new();
-    let mut formats = SmallVec::<[Format; 32]>::new();
-    let read = || panics::contain(|| read_bind(&statement.0, body, &mut params, &mut formats));
+    let (prepared, mut reader) = session.reader_of(body.name().ok()?)?;
+    let (mut params, mut formats) = (Params::new(), Formats::new());
+    let read = || panics::contain(|| read_bind(prepared, body, &mut params, &mut formats));
     Meter::new(meter::EVALUATION_STEPS).run(read).ok()?;
-    session.out.signal(Signal::BindComplete);
-    let call = Call { prepared: &statement.0, params: &params, formats: &formats };
-    Some(reply(session, call, describes))
+    let earlier = reader.out.0.len();
+    reader.out.signal(Signal::BindComplete);
+    Some(reply(&mut reader, prepared, (&mut params, &mut formats), describes, earlier))
 }
 
-fn simple(session: &mut Session, mut body: Body) -> Option<bool> {
+fn simple(session: &mut Session, mut body: Body) -> Option<Outcome> {
     let text = body.text().ok()?;
     body.end().ok()?;
     // A write would only have its literals lifted twice.
@@ -69,12 +86,34 @@ fn simple(session: &mut Session, mut body: Body) -> Option<bool> {
     }
     session.check_not_following().ok()?;
     session.named.remove(b"");
-    Some(reply(session, Call { prepared: &prepared, params: &params, formats: &[] }, true))
+    session.named.is_fresh = true;
+    let (earlier, values) = (session.out.0.len(), (&mut params.into(), &mut Formats::new()));
+    Some(reply(&mut session.reader(), &prepared, values, true, earlier))
 }
 
-fn reply(session: &mut Session, call: Call, describes: bool) -> bool {
+fn reply(
+    reader: &mut Reader,
+    prepared: &Arc<Prepared>,
+    (params, formats): (&mut Params, &mut Formats),
+    describes: bool,
+    earlier: usize,
+) -> Outcome {
     if describes {
-        session.out.describe(call.prepared.description.as_ref(), call.formats);
+        reader.out.describe(prepared.description.as_ref(), formats);
     }
-    session.reader().hit(call).map(|tag| session.out.complete(tag)).is_some()
+    match reader.attempt(Call { prepared, params, formats }) {
+        Some(Attempt::Answered(tag)) => {
+            reader.out.complete(tag);
+            Outcome::Answered
+        }
+        Some(Attempt::Begun(begun)) if prepared.certain_error.is_none() => {
+            let (params, formats) = (std::mem::take(params), std::mem::take(formats));
+            let prepared = prepared.clone();
+            Outcome::Waits(Box::new(Waiting { prepared, params, formats, begun, earlier }))
+        }
+        _ => {
+            reader.out.take_back(earlier);
+            Outcome::Declined
+        }
+    }
 }

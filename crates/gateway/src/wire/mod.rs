@@ -18,7 +18,8 @@ mod startup;
 
 use std::future::poll_fn;
 use std::io;
-use std::pin::pin;
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
@@ -33,6 +34,7 @@ use crate::session::Canceller;
 use crate::{Gateway, Shared};
 pub use connections::Connections;
 pub use departure::attend;
+use hit::Waiting;
 pub use login::encrypt;
 use protocol::Protocol;
 use spare::Use;
@@ -57,6 +59,7 @@ const OVERDRAWN_MEBIBYTE: Duration = Duration::from_millis(25);
 
 /// Why a connection ends.
 enum Closed {
+    /// Or by a node that is stopping, between two requests.
     ByClient,
     /// The client is told.
     Fatal(SqlError),
@@ -91,7 +94,7 @@ impl Gateway {
         &'a self,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + Sync + 'a,
         hang_up: Option<HangUp>,
-    ) -> std::pin::Pin<Box<dyn Future<Output = ()> + Send + 'a>> {
+    ) -> Pin<Box<dyn Future<Output = ()> + Send + 'a>> {
         let serving = Box::pin(async move {
             share::of_connection(pin!(self.secure_and_serve(stream, hang_up))).await
         });
@@ -177,33 +180,25 @@ async fn converse(
             })
         };
         let Some(size) = size.filter(is_ready) else {
-            if protocol.is_listening() && protocol.session.has_news() {
-                protocol.session.tell_news()?;
+            if input.is_empty() {
+                statements = 0;
             }
-            send(stream, protocol).await?;
-            protocol.session.caller.forget_assurance();
-            match size {
-                Some(size) if size > BUFFER_BYTES => {
-                    Box::pin(receive_large(shared, stream, protocol, &input, size)).await?;
-                    input.clear();
-                }
-                _ => {
-                    spare::give(Use::Output, &mut protocol.session.out.0);
-                    if input.is_empty() {
-                        statements = 0;
-                    }
-                    tokio::select! {
-                        biased;
-                        () = shared.connections.closing(), if !protocol.is_copying_in() => return Ok(()),
-                        received = receive(stream, &mut input) => received?,
-                        () = protocol.session.watching.due(), if protocol.is_listening() => {}
-                        error = protocol.session.idled_out(), if protocol.is_idle() => {
-                            return Err(error.into());
-                        }
-                        error = protocol.session.revoked() => give_up_locks(protocol, error)?,
-                    }
-                    spare::take(Use::Output, &mut protocol.session.out.0);
-                }
+            let is_plain = input.is_empty() && protocol.waits_only_for_its_client();
+            if is_plain && poll_fn(|it| Poll::Ready(send_at_once(it, stream, protocol))).await? {
+                protocol.session.caller.forget_assurance();
+                spare::give(Use::Output, &mut protocol.session.out.0);
+                poll_fn(|context| match shared.connections.is_closing() {
+                    true => Poll::Ready(Err(Closed::ByClient)),
+                    false => poll_receive(context, stream, &mut input),
+                })
+                .await?;
+                spare::take(Use::Output, &mut protocol.session.out.0);
+            } else {
+                Box::pin(exchange(shared, stream, protocol, &mut input, size)).await?;
+            }
+            if !input.is_empty() && input.len() == input.capacity() {
+                // More is waiting, and a client that always has more must not keep the thread.
+                tokio::task::yield_now().await;
             }
             continue;
         };
@@ -219,22 +214,99 @@ async fn converse(
             // A driver may send all of its statements at once, and they take as long as dozens of hits.
             Box::pin(shared.connections.make_way()).await;
         }
-        let answered = protocol.answer_hit(&input, size);
-        statements += usize::from(is_statement || answered.is_some());
-        if answered.is_none() && !protocol.handle_at_once(tag, body) {
-            // In memory that the core has just used for another, where the connection's own would be cold.
-            Box::pin(handle(stream, protocol, &canceller, &input, size)).await?;
+        let taken = protocol.answer_hit(&input, size);
+        statements += usize::from(is_statement || taken.is_some());
+        let length = taken.as_ref().map_or(size, |(length, _)| *length);
+        // Each box is memory that the core has just used for another, where the connection's own would be cold.
+        match taken {
+            Some((_, None)) => {}
+            Some((_, Some(waiting))) => {
+                Box::pin(finish(stream, protocol, &canceller, waiting)).await?
+            }
+            None if protocol.handle_at_once(tag, body) => {}
+            None => Box::pin(handle(stream, protocol, &canceller, &input, size)).await?,
         }
         if protocol.is_copying_in() != is_loading {
             is_loading = !is_loading;
             canceller.hang_up.get().inspect(|it| it.set_loading(is_loading));
         }
-        input.advance(answered.unwrap_or(size));
+        input.advance(length);
         if protocol.sendable().len() >= SEND_BYTES {
-            send(stream, protocol).await?;
+            Box::pin(send(stream, protocol)).await?;
             tokio::task::yield_now().await;
         }
     }
+}
+
+/// Sends what has collected, and waits for more `input` or whatever else comes first. That has the start of a message
+/// of `size` bytes, if this is known.
+async fn exchange(
+    shared: &Shared,
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    protocol: &mut Protocol,
+    input: &mut BytesMut,
+    size: Option<usize>,
+) -> Result<(), Closed> {
+    if protocol.is_listening() && protocol.session.has_news() {
+        protocol.session.tell_news()?;
+    }
+    send(stream, protocol).await?;
+    protocol.session.caller.forget_assurance();
+    if let Some(size) = size.filter(|size| *size > BUFFER_BYTES) {
+        Box::pin(receive_large(shared, stream, protocol, input, size)).await?;
+        input.clear();
+        return Ok(());
+    }
+    spare::give(Use::Output, &mut protocol.session.out.0);
+    tokio::select! {
+        biased;
+        () = shared.connections.closing(), if !protocol.is_copying_in() => return Err(Closed::ByClient),
+        received = poll_fn(|context| poll_receive(context, stream, input)) => received?,
+        () = protocol.session.watching.due(), if protocol.is_listening() => {}
+        error = protocol.session.idled_out(), if protocol.is_idle() => return Err(error.into()),
+        error = protocol.session.revoked() => give_up_locks(protocol, error)?,
+    }
+    spare::take(Use::Output, &mut protocol.session.out.0);
+    Ok(())
+}
+
+/// Sends as much as the client takes without a wait, and returns whether that was all. [`send`] sends the rest.
+#[inline]
+fn send_at_once(
+    context: &mut Context,
+    stream: &mut (impl AsyncWrite + Unpin),
+    protocol: &mut Protocol,
+) -> io::Result<bool> {
+    let (mut stream, out) = (Pin::new(stream), &mut protocol.session.out.0);
+    if out.is_empty() {
+        return Ok(true);
+    }
+    protocol.is_sending = true;
+    let Poll::Ready(sent) = stream.as_mut().poll_write(context, out)? else { return Ok(false) };
+    if sent < out.len() || stream.poll_flush(context)?.is_pending() {
+        out.advance(sent);
+        return Ok(false);
+    }
+    protocol.mark_sent();
+    Ok(true)
+}
+
+/// Ends the reply to a cached read that has to wait.
+async fn finish(
+    stream: &mut (impl AsyncWrite + Unpin),
+    protocol: &mut Protocol,
+    canceller: &Canceller,
+    mut waiting: Box<Waiting>,
+) -> Result<(), Closed> {
+    // Finished statements of a pipeline should not wait for this one.
+    if protocol.has_finished_reply() {
+        let own = protocol.session.out.0.split_off(waiting.earlier);
+        Box::pin(send(stream, protocol)).await?;
+        protocol.session.out.0.extend_from_slice(&own);
+        waiting.begun.start -= std::mem::take(&mut waiting.earlier);
+    }
+    let finished = pin!(protocol.finish(&waiting));
+    attend(stream, canceller, false, finished).await?
 }
 
 /// Deals with the message of `size` bytes that `input` starts with, whatever it takes.
@@ -267,26 +339,18 @@ fn give_up_locks(protocol: &mut Protocol, why: SqlError) -> Result<(), Closed> {
     Ok(())
 }
 
-async fn receive(
+#[inline]
+fn poll_receive(
+    context: &mut Context,
     stream: &mut (impl AsyncRead + Unpin),
     input: &mut BytesMut,
-) -> Result<(), Closed> {
-    let read = poll_fn(|context| {
-        spare::take(Use::Input, input);
-        // Asking for all of it goes back to its start, which is the likeliest to be in the CPU's cache.
-        input.reserve(if input.is_empty() { READ_BYTES } else { READ_BYTES / 2 });
-        let read = pin!(stream.read_buf(input)).poll(context);
-        spare::give(Use::Input, input);
-        read
-    });
-    if read.await? == 0 {
-        return Err(Closed::ByClient);
-    }
-    if input.len() == input.capacity() {
-        // More is waiting, and a client that always has more must not keep the thread.
-        tokio::task::yield_now().await;
-    }
-    Ok(())
+) -> Poll<Result<(), Closed>> {
+    spare::take(Use::Input, input);
+    // Asking for all of it goes back to its start, which is the likeliest to be in the CPU's cache.
+    input.reserve(if input.is_empty() { READ_BYTES } else { READ_BYTES / 2 });
+    let read = pin!(stream.read_buf(input)).poll(context);
+    spare::give(Use::Input, input);
+    Poll::Ready(if ready!(read)? == 0 { Err(Closed::ByClient) } else { Ok(()) })
 }
 
 /// Reads and handles a message of `size` bytes, of which `start` has arrived, in a buffer of its own.
@@ -354,7 +418,7 @@ async fn write_out(
     stream: &mut (impl AsyncWrite + Unpin),
     protocol: &mut Protocol,
 ) -> io::Result<()> {
-    if !protocol.sendable().is_empty() {
+    if protocol.is_sending || !protocol.sendable().is_empty() {
         protocol.is_sending = true;
         let bytes = protocol.sendable();
         let mut claim = Claim::default();

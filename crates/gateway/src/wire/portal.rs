@@ -4,7 +4,6 @@
 
 use std::sync::Arc;
 
-use tributary_host::workers::footprint;
 use tributary_sql::{Control, Statement};
 use tributary_value::heap::{self, Claim};
 use tributary_value::wire::Format;
@@ -194,7 +193,6 @@ impl Portals {
         let portal = self.vacancy(name, statement)?;
         portal.depth = depth;
         read_bind(&statement.0, body, &mut portal.params, &mut portal.formats)?;
-        footprint::touches(&portal.params[..]);
         let bytes = self.slots[..=self.open].iter().map(Portal::bound_bytes).sum();
         self.claim.resize(bytes).inspect_err(|_| self.slots.truncate(self.open))?;
         self.open += 1;
@@ -234,7 +232,6 @@ impl Portals {
             });
         }
         let portal = &mut self.slots[self.open];
-        footprint::touches(portal);
         portal.clear();
         portal.name.extend_from_slice(name);
         Ok(portal)

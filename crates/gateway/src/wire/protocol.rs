@@ -18,7 +18,7 @@ use tributary_value::{Meter, SqlError, SqlResult, SqlState, Value, meter, panics
 
 use super::Closed;
 use super::ahead::{catch_up, read_ahead, run_aside};
-use super::hit::{self, Outcome};
+use super::hit::{self, Outcome, Waiting};
 use super::portal::{Portals, Stage};
 use super::rows::Rows;
 use crate::Session;
@@ -50,7 +50,7 @@ pub struct Protocol {
     finished_reply: bool,
     /// How long the earlier messages of the statement under way have taken of its timeout.
     spent: Duration,
-    /// Whether the request under way has already [missed](Outcome::Missed).
+    /// Whether the request under way has already been [declined](Outcome::Declined).
     has_missed: bool,
     /// The statement that it has parsed last. Describing that is not refused, since its client would take it
     /// that the name is still free.
@@ -154,8 +154,19 @@ impl Protocol {
         may_commit && syncs_next(later).is_none()
     }
 
-    /// Answers a whole request, if `input` starts with a [hit], and returns its length. Its first message has `size` bytes.
-    pub fn answer_hit(&mut self, input: &[u8], size: usize) -> Option<usize> {
+    /// Whether, with all of its replies sent, nothing but its client or the node's end can give it anything to do.
+    #[inline]
+    pub fn waits_only_for_its_client(&self) -> bool {
+        self.is_idle() && self.session.waits_only_for_its_client()
+    }
+
+    /// Takes a whole request, if `input` starts with a [cached read](hit), and returns its length. Its first message has
+    /// `size` bytes. One that is waiting has to be [finished](Self::finish) next.
+    pub fn answer_hit(
+        &mut self,
+        input: &[u8],
+        size: usize,
+    ) -> Option<(usize, Option<Box<Waiting>>)> {
         // The lease first, since only what is looked at afterwards is sure to be current.
         let may_answer = matches!(input[0], BIND | QUERY)
             && self.session.caller.is_vouched_for()
@@ -168,12 +179,33 @@ impl Protocol {
         if !may_answer {
             return None;
         }
-        let Outcome::Answered(length) = hit::answer(&mut self.session, input, size)? else {
-            self.has_missed = true;
-            return None;
-        };
-        self.say_ready();
-        Some(length)
+        match hit::answer(&mut self.session, input, size)? {
+            (Outcome::Answered, length) => {
+                self.say_ready();
+                Some((length, None))
+            }
+            (Outcome::Waits(waiting), length) => Some((length, Some(waiting))),
+            (Outcome::Declined, _) => {
+                self.has_missed = true;
+                None
+            }
+        }
+    }
+
+    /// Ends the reply to a request that had to wait.
+    pub(super) async fn finish(&mut self, waiting: &Waiting) -> Result<(), Closed> {
+        self.begin(BIND);
+        match self.session.finish_read(waiting.call(), waiting.begun).await {
+            Ok(tag) => self.session.out.complete(tag),
+            Err(error) => Box::pin(self.fail(error)).await?,
+        }
+        self.session.caller.forget_assurance();
+        // If it was bound again, it may have become anything.
+        if self.session.blocks.is_open() {
+            return Box::pin(self.sync()).await;
+        }
+        self.ready();
+        Ok(())
     }
 
     /// Returns false if the message is left for [`Protocol::handle`].
@@ -212,21 +244,13 @@ impl Protocol {
         Ok(())
     }
 
-    /// `later` is what has arrived after this message.
-    pub(super) async fn handle(
-        &mut self,
-        tag: u8,
-        body: &[u8],
-        later: &[u8],
-    ) -> Result<(), Closed> {
-        self.session.renew_login()?;
-        self.session.check_not_following()?;
+    /// Starts the clocks for a message that may have to wait.
+    fn begin(&mut self, tag: u8) {
         let spent = std::mem::take(&mut self.spent);
         let spent =
             if matches!(tag, BIND | DESCRIBE | EXECUTE | SYNC) { spent } else { Duration::ZERO };
-        let canceller = self.session.canceller().clone();
         if !self.is_copying_in() {
-            canceller.clear();
+            self.session.canceller().clear();
             self.session.caller.resume_clock(spent);
         }
         // Only an implicit commit still belongs to the statement before it.
@@ -236,6 +260,19 @@ impl Protocol {
         if matches!(tag, QUERY | BIND | EXECUTE) {
             self.session.caller.note_arrival();
         }
+    }
+
+    /// `later` is what has arrived after this message.
+    pub(super) async fn handle(
+        &mut self,
+        tag: u8,
+        body: &[u8],
+        later: &[u8],
+    ) -> Result<(), Closed> {
+        self.session.renew_login()?;
+        self.session.check_not_following()?;
+        self.begin(tag);
+        let canceller = self.session.canceller().clone();
         let result = match (&self.mode, tag) {
             (_, TERMINATE) => return Err(Closed::ByClient),
             (Mode::CopyIn(_), _) => {

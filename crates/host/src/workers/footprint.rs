@@ -5,68 +5,41 @@
 //!
 //! Invariant: only speed depends on a footprint. Its addresses are never read through, so any may be stale.
 
-use std::cell::RefCell;
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use prefetch_index::prefetch_index;
 
 const LINE: usize = 64;
-/// With its count of changes, a footprint takes three lines itself.
-const LASTING: usize = 7;
-const PASSING: usize = 16;
+/// They fill one line.
+const REGIONS: usize = 8;
 
 thread_local! {
-    static RUNNING: RefCell<Option<Arc<Footprint>>> = const { RefCell::new(None) };
+    /// The regions that the running task has named in this turn, and then zeros.
+    static NAMED: [Cell<usize>; REGIONS] = const { [const { Cell::new(0) }; REGIONS] };
 }
 
 /// Each region is the address of its first line plus its number of lines, or zero. Only its own task writes to it.
 #[derive(Default)]
 #[repr(align(64))]
-pub(super) struct Footprint {
-    lasting: [AtomicUsize; LASTING],
-    changes: AtomicUsize,
-    passing: [AtomicUsize; PASSING],
-}
+pub(super) struct Footprint([AtomicUsize; REGIONS]);
 
 /// Says that the running client's task will touch `place` for every request, from now on.
 pub fn always_touches<T: ?Sized>(place: &T) {
-    let is_free = |slot: &&AtomicUsize| slot.load(Relaxed) == 0;
-    with_running(|it| it.lasting.iter().find(is_free).map(|it| it.store(region(place), Relaxed)));
+    NAMED.with(|named| named.iter().find(|it| it.get() == 0).map(|it| it.set(region(place))));
 }
 
-/// Says that it has touched `place`, and may again. Only the latest few are remembered.
 #[inline]
-pub fn touches<T: ?Sized>(place: &T) {
-    let region = region(place);
-    with_running(|Footprint { changes, passing, .. }| {
-        if passing.iter().all(|slot| slot.load(Relaxed) != region) {
-            passing[changes.fetch_add(1, Relaxed) % PASSING].store(region, Relaxed);
-        }
-    });
-}
-
-/// Starts to fetch what the running task has touched lately. Before a system call, that costs next to nothing.
-pub(super) fn fetch_passing() {
-    with_running(|it| fetch(&it.passing));
-}
-
-fn fetch(regions: &[AtomicUsize]) {
-    for region in regions.iter().map(|it| it.load(Relaxed)) {
-        (0..region % LINE).for_each(|line| prefetch(region - region % LINE + line * LINE));
-    }
+fn fetch(region: usize) {
+    (0..region % LINE).for_each(|line| prefetch(region - region % LINE + line * LINE));
 }
 
 /// Starts to fetch `place`, which is small.
 pub(super) fn fetch_now<T>(place: &T) {
-    fetch(&[region(place).into()]);
-}
-
-fn with_running<T>(act: impl FnOnce(&Footprint) -> T) {
-    RUNNING.with_borrow(|running| running.as_deref().map(act));
+    fetch(region(place));
 }
 
 fn region<T: ?Sized>(place: &T) -> usize {
@@ -75,33 +48,34 @@ fn region<T: ?Sized>(place: &T) -> usize {
     start - start % LINE + lines.min(LINE - 1)
 }
 
-fn prefetch(address: usize) {
+#[inline]
+pub(super) fn prefetch(address: usize) {
     let nothing: &[u8] = &[];
     prefetch_index(nothing, address.wrapping_sub(nothing.as_ptr().addr()));
 }
 
 impl Footprint {
     /// Runs a client's task, and takes down what it says.
-    pub fn record<F: Future>(
-        self: Arc<Self>,
-        mut task: Pin<&mut F>,
-    ) -> impl Future<Output = F::Output> {
-        let (mut own, mut is_new) = (Some(self), true);
+    pub fn record<F: Future>(&self, mut task: Pin<&mut F>) -> impl Future<Output = F::Output> {
         poll_fn(move |context| {
-            RUNNING.set(own.take());
-            if std::mem::take(&mut is_new) {
-                always_touches(&*task);
-                always_touches(&own);
-            }
             let polled = task.as_mut().poll(context);
-            own = RUNNING.take();
+            if NAMED.with(|named| named[0].get() != 0) {
+                self.take_down();
+            }
             polled
         })
     }
 
+    #[cold]
+    fn take_down(&self) {
+        let named = NAMED.with(|named| named.each_ref().map(Cell::take));
+        let free = self.0.iter().filter(|slot| slot.load(Relaxed) == 0);
+        free.zip(named).for_each(|(slot, region)| slot.store(region, Relaxed));
+    }
+
     /// Starts to fetch what the task always touches.
     pub fn fetch(&self) {
-        fetch(&self.lasting);
+        self.0.iter().for_each(|region| fetch(region.load(Relaxed)));
     }
 }
 
@@ -109,31 +83,25 @@ impl Footprint {
 mod tests {
     use std::pin::pin;
 
-    use futures::FutureExt;
-
     use super::*;
 
-    fn covers<T>(regions: &[AtomicUsize], place: &T) -> bool {
+    fn covers<T>(footprint: &Footprint, place: &T) -> bool {
         let start = std::ptr::from_ref(place).addr();
-        regions.iter().map(|it| it.load(Relaxed)).any(|region| {
+        footprint.0.iter().map(|it| it.load(Relaxed)).any(|region| {
             let first = region - region % LINE;
             first <= start && start + size_of::<T>() <= first + region % LINE * LINE
         })
     }
 
-    #[test]
-    fn a_task_keeps_what_it_always_touches_and_the_latest_of_the_rest() {
-        let (footprint, session, statements) =
-            (Arc::<Footprint>::default(), [1_u8; 1000], [[2_u8; 2 * LINE]; PASSING + 1]);
+    #[tokio::test]
+    async fn a_task_keeps_what_it_has_named_in_any_of_its_turns() {
+        let (footprint, places) = (Footprint::default(), [[1_u8; 1000]; 3]);
         let task = pin!(async {
-            always_touches(&session);
-            statements.iter().for_each(touches);
-            (0..PASSING).for_each(|_| touches(&statements[PASSING]));
+            always_touches(&places[0]);
+            tokio::task::yield_now().await;
+            always_touches(&places[1]);
         });
-        footprint.clone().record(task).now_or_never().unwrap();
-        touches(&statements[0]);
-        assert!(covers(&footprint.lasting, &session));
-        assert!(!covers(&footprint.passing, &statements[0]));
-        assert!(statements[1..].iter().all(|it| covers(&footprint.passing, it)));
+        footprint.record(task).await;
+        assert_eq!(places.each_ref().map(|it| covers(&footprint, it)), [true, true, false]);
     }
 }

@@ -139,7 +139,7 @@ impl Workers {
         home.clients.fetch_add(1, Relaxed);
         let is_busy = self.is_polling.load(Relaxed);
         let latecomer_until = if is_busy { self.nanos() + PROBATION.as_nanos() as u64 } else { 0 };
-        let (footprint, mut task) = (Arc::<Footprint>::default(), Box::pin(task));
+        let footprint = Arc::<Footprint>::default();
         let placement = Affinity {
             home,
             aside: &self.aside,
@@ -147,7 +147,10 @@ impl Workers {
             latecomer_until,
         };
         start(placement, async move {
-            footprint.record(task.as_mut()).await;
+            let task = std::pin::pin!(task);
+            let recorded = std::pin::pin!(footprint.record(task));
+            footprint::always_touches(&*recorded);
+            recorded.await;
             home.clients.fetch_sub(1, Relaxed);
         });
     }

@@ -32,7 +32,7 @@ const SURELY_TAKEN_BYTES: u64 = 8 << 10;
 
 /// One worker's.
 pub struct Sockets {
-    poller: Mutex<(mio::Poll, Events)>,
+    poller: Mutex<Poller>,
     registry: Registry,
     interrupter: mio::Waker,
     open: Mutex<Slab<Arc<Readiness>>>,
@@ -42,7 +42,14 @@ pub struct Sockets {
 /// The sole right to look at a worker's sockets.
 pub struct Watch<'a> {
     sockets: &'a Sockets,
-    poller: MutexGuard<'a, (mio::Poll, Events)>,
+    poller: MutexGuard<'a, Poller>,
+}
+
+struct Poller {
+    poll: mio::Poll,
+    events: Events,
+    /// Empty between two looks.
+    waiters: Vec<Waker>,
 }
 
 #[derive(Default)]
@@ -106,7 +113,11 @@ impl Sockets {
         Ok(Sockets {
             registry: poll.registry().try_clone()?,
             interrupter: mio::Waker::new(poll.registry(), INTERRUPT)?,
-            poller: Mutex::new((poll, Events::with_capacity(EVENTS))),
+            poller: Mutex::new(Poller {
+                poll,
+                events: Events::with_capacity(EVENTS),
+                waiters: Vec::new(),
+            }),
             open: Mutex::default(),
             queueing,
         })
@@ -124,15 +135,25 @@ impl Sockets {
 
 impl Watch<'_> {
     pub fn wait(&mut self, limit: Option<Duration>) {
-        let (poll, events) = &mut *self.poller;
+        let Poller { poll, events, .. } = &mut *self.poller;
         if let Err(error) = poll.poll(events, limit) {
             assert_eq!(error.kind(), io::ErrorKind::Interrupted, "{error}");
         }
     }
 
-    pub fn wake_ready(self) {
+    /// Each socket and each task is cold. So all are fetched before the first is needed, and the waits overlap.
+    pub fn wake_ready(mut self) {
+        let Poller { events, waiters, .. } = &mut *self.poller;
+        if events.is_empty() {
+            return;
+        }
         let (open, mut now) = (self.sockets.open.lock(), None);
-        for event in &self.poller.1 {
+        let sockets = events.iter().filter_map(|event| open.get(event.token().0));
+        sockets.for_each(|socket| footprint::fetch_now(&**socket));
+        let mut note = |waiter: Option<Waker>| {
+            waiters.extend(waiter.inspect(|it| footprint::prefetch(it.data().addr())));
+        };
+        for event in &*events {
             let Some(socket) = open.get(event.token().0) else { continue };
             let is_closed = event.is_read_closed() || event.is_error();
             if event.is_readable() || is_closed {
@@ -142,14 +163,13 @@ impl Watch<'_> {
                     read.is_abandoned |= is_closed && !read.is_closed && stalls::has_stalled(heard);
                     read.heard = Some(*now.get_or_insert_with(Instant::now));
                 }
-                let waiter = read.give(is_closed);
-                drop(read);
-                waiter.into_iter().for_each(Waker::wake);
+                note(read.give(is_closed));
             }
             // A write to a closed socket fails rather than blocks, so that needs no remembering.
-            let waiter = socket.write.lock().give(false);
-            waiter.into_iter().for_each(Waker::wake);
+            note(socket.write.lock().give(false));
         }
+        drop(open);
+        waiters.drain(..).for_each(Waker::wake);
     }
 }
 
@@ -279,7 +299,6 @@ impl AsyncRead for Socket {
             drop(read);
             let was_awaited = std::mem::replace(&mut self.is_awaited, taken.is_pending());
             let is_closed = ready!(taken)?;
-            footprint::fetch_passing();
             // SAFETY: `recv` only ever writes initialized bytes.
             let room = unsafe { buffer.unfilled_mut() };
             let received = match was_awaited && !is_loading && arrival::is_to_be_timed() {

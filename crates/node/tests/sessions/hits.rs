@@ -1,5 +1,10 @@
 //! A cached read that arrives whole gets the reply of one that arrives in pieces, and is counted once.
 
+use std::sync::Arc;
+
+use tributary_replica::MemoryLog;
+use tributary_store::MemoryStore;
+
 use super::*;
 
 /// All that comes up to and with the next `ReadyForQuery`.
@@ -66,4 +71,108 @@ async fn a_simple_query_that_hits_ends_the_unnamed_statement_like_any_other() {
     }
     assert!(replies.iter().all(|it| *it == replies[0]), "{replies:?}");
     assert_eq!(reads(&nodes[0]), 4.0);
+}
+
+fn request_for(key: u32) -> Vec<u8> {
+    let key = key.to_string();
+    let bind = [b"\0s\0\0\0\0\x01", &(key.len() as u32).to_be_bytes()[..], key.as_bytes(), b"\0\0"];
+    let messages = [(b'B', &bind.concat()[..]), (b'E', b"\0\0\0\0\0"), (b'S', b"")]
+        .map(|(kind, body)| [&[kind][..], &(body.len() as u32 + 4).to_be_bytes(), body].concat());
+    messages.concat()
+}
+
+/// A cache node's client, with the count prepared as `s`. Each thread has as many votes as its number.
+async fn client_of_a_cache_node(seed: u64) -> (Network, Vec<Node>, Node, DuplexStream) {
+    let (network, nodes) = start(seed).await;
+    let votes = "INSERT INTO votes SELECT t, v FROM generate_series(1, 40) t, generate_series(1, 40) v WHERE v <= t";
+    run(&mut nodes[0].gateway.session(), votes).await;
+    let node = add_cache_node(&network, "z:1").await;
+    let mut client = connect(&node).await;
+    send(&mut client, b'P', "s\0SELECT count(*) FROM votes WHERE thread = $1\0\0\0").await;
+    send(&mut client, b'S', "").await;
+    reply(&mut client).await;
+    (network, nodes, node, client)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pipeline_gets_its_replies_in_order_when_some_wait_for_a_peer_or_a_release() {
+    let (_network, nodes, node, mut client) = client_of_a_cache_node(12).await;
+    let mut writer = nodes[1].gateway.session();
+    let writing = async {
+        for voter in 2.. {
+            run(&mut writer, &format!("INSERT INTO votes VALUES (1, {voter})")).await;
+        }
+    };
+    let reading = async {
+        let (before, mut hot) = (reads(&node), 1);
+        for round in 0..200 {
+            let keys = [2, 1, 2 + round % 39, 1, 2];
+            client.write_all(&keys.map(request_for).concat()).await.unwrap();
+            for key in keys {
+                let reply = reply(&mut client).await;
+                assert_eq!(Vec::from_iter(reply.iter().map(|it| it.0)), b"2DCZ", "{reply:?}");
+                let count: u32 = reply[1].1[6..].parse().unwrap();
+                assert!(if key == 1 { count >= hot } else { count == key }, "{key}: {count}");
+                hot = if key == 1 { count } else { hot };
+            }
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+        assert!(hot > 5 && reads(&node) - before == 1000.0, "{hot}, {}", reads(&node) - before);
+    };
+    tokio::select! {
+        () = writing => {}
+        () = reading => {}
+    }
+    let metrics = node.host.metrics().render();
+    for waited in ["held_read_seconds_count", "statement_seconds_count{kind=\"cached_read\"}"] {
+        let line = metrics.lines().find(|it| it.contains(waited)).unwrap();
+        assert!(!line.ends_with(" 0"), "{line}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_miss_that_times_out_delays_no_earlier_reply_and_leaves_the_connection_sound() {
+    let (network, _nodes, node, mut client) = client_of_a_cache_node(13).await;
+    for setting in ["statement_timeout = 100", "tributary.max_staleness = '1h'"] {
+        assert_eq!(state_of(&mut client, &format!("SET {setting}")).await, "");
+    }
+    for _ in 0..5 {
+        client.write_all(&request_for(2)).await.unwrap();
+        reply(&mut client).await;
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    network.isolate(node.host.address());
+    let sent = tokio::time::Instant::now();
+    client.write_all(&[2, 3, 2].map(request_for).concat()).await.unwrap();
+    for (kinds, millis) in [(&b"2DCZ"[..], 0..=0), (b"2EZ", 100..=102), (b"2DCZ", 100..=102)] {
+        let reply = reply(&mut client).await;
+        assert_eq!(Vec::from_iter(reply.iter().map(|it| it.0)), kinds, "{reply:?}");
+        assert!(millis.contains(&sent.elapsed().as_millis()), "{:?}", sent.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replies_arrive_whole_at_a_client_that_takes_a_few_bytes_at_a_time() {
+    let (_network, _nodes, node, _) = client_of_a_cache_node(14).await;
+    let (client, server) = tokio::io::duplex(7);
+    let gateway = node.gateway.clone();
+    node.host.spawn(async move { gateway.serve(server).await });
+    let mut client = log_in(client).await;
+    for key in [5, 5, 30, 5] {
+        let query = format!("SELECT count(*) FROM votes WHERE thread = {key}\0");
+        send(&mut client, b'Q', &query).await;
+        let reply = reply(&mut client).await;
+        assert_eq!((reply.len(), &reply[1].1[6..]), (4, &*key.to_string()), "{reply:?}");
+    }
+}
+
+/// It has no replica and no room for mirrors, so each of its misses calls a peer.
+async fn add_cache_node(network: &Network, address: &str) -> Node {
+    let (host, mut config) = (network.start(address), Config::default());
+    config.gateway.max_staleness = Duration::MAX;
+    config.cluster.join = vec!["a:1".into()];
+    config.cluster.role = tributary_epoch::NodeRole::Cache;
+    config.lookup_memory = 0;
+    let (store, log) = (Arc::new(MemoryStore::new()), Arc::new(MemoryLog::new()));
+    host.run(Node::start(host.clone(), store, log, config)).await.unwrap().unwrap()
 }

@@ -7,12 +7,14 @@
 //! Invariant: only readers whom the cache could have served come here. So they have written nothing
 //! that the rows must show, and the rows depend on nothing but the key and the epoch.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use tributary_epoch::Epoch;
 use tributary_host::flights::{Flights, Role};
 use tributary_host::workers::{COSTLY, aside_if_costly};
 use tributary_schema::{CacheId, Query};
+use tributary_sql::Statement;
 use tributary_value::{Row, SqlResult, row};
 use tributary_view::{At, Served};
 
@@ -26,8 +28,19 @@ impl Reader<'_> {
     pub(super) async fn select_unfillable(
         &mut self,
         call: Call<'_>,
+        cached: &CachedRead<'_>,
+    ) -> SqlResult<Served> {
+        let Statement::Select { query, .. } = &call.prepared.statement else {
+            unreachable!("only queries match caches")
+        };
+        let canceller = self.caller.canceller.clone();
+        canceller.supervise(pin!(self.share_rows(call, query, cached))).await.flatten()
+    }
+
+    async fn share_rows(
+        &mut self,
+        call: Call<'_>,
         query: &Query,
-        locks: bool,
         cached: &CachedRead<'_>,
     ) -> SqlResult<Served> {
         let snapshot = if let At::Exactly(epoch) = cached.at { Some(epoch) } else { None };
@@ -44,7 +57,7 @@ impl Reader<'_> {
                     }
                 }
             };
-            let reading = Box::pin(self.rows_uncached(call, query, locks, snapshot));
+            let reading = Box::pin(self.rows_uncached(call, query, false, snapshot));
             let answer = match aside_if_costly(COSTLY, reading).await {
                 Ok((epoch, rows)) => (snapshot.unwrap_or(epoch), Ok(Arc::new(rows))),
                 // The rows are to blame, so it would fail for the others too. A timeout need not.
