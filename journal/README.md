@@ -56,14 +56,14 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 - [Small changes ride with their notices](riders.md), [cheaper frames](frames.md), and [a slower pace](idle-cost.md)
 - [Mirrors and pods](mirrors.md), [excerpts](excerpts.md), [a fill that calls many nodes](wide-fills.md), and [one gatherer for a site-wide ranking](gatherer.md)
 - [A rig for one of forty](one-of-forty.md), and scenarios of the cliffs
-- [The lease](lease.md), by which a pool sees its own writes, and [how long a read is held](held-reads.md), on the way to [a schedule](schedule.md)
+- [The lease](lease.md), by which a pool sees its own writes, and [how long a read is held](held-reads.md), on the way to [a schedule](schedule.md), and [machines' clocks](clocks-of-machines.md)
 - [Failing over in a third of a second](quick-failover.md)
 - [A slow machine slows only itself](slow-machines.md), [one judge of slowness](one-judge.md), and [connections and the balancer](connections.md)
 - [What hearing a write costs](hearing.md), then [digests](digests.md), [twelve nodes against three](twelve-nodes.md), and [a thousand nodes, cold or overloaded](cold-start.md)
 
 **SQL**
 
-- [Values](values.md), [the front end](sql-front-end.md), [uncached reads](uncached-reads.md)
+- [Values](values.md), [dates and templates](templates.md), [the front end](sql-front-end.md), [uncached reads](uncached-reads.md)
 - [JSON of rows, totals, enums and addresses, without new operators](app-reads.md)
 - [DDL that commits with its transaction](migrations.md), [thousands of tables and caches](many-tables.md), and [what those that nobody reads should cost](unread-caches.md)
 - [How the catalog is stored](catalog-encoding.md)

@@ -14,8 +14,8 @@
 //!
 //! # The next format
 //!
-//! `tests/migrate/pins.rs` fails when a stored type changes. While [`ENCODING`] is unreleased, mend `convert` and
-//! pin the new encoding. Once it is released:
+//! `tests/migrate/pins.rs` fails when a stored type changes. A new last variant needs only an unreleased [`FORMAT`],
+//! and a new pin. Any other change, once [`ENCODING`] is released, takes these steps:
 //!
 //! 1. Copy the types that change to a module `v9`, and have `convert` make those.
 //! 2. Raise [`FORMAT`] unless that is unreleased, add rules of its number, and give [`Migration::plan`] a conversion from `v9`.

@@ -28,7 +28,7 @@ use crate::v8::{self, replica as old};
 /// Format 10 can hold a write that is pending in rounds, of which an earlier release would commit a part.
 pub const FORMAT: u32 = 10;
 /// The last format that changed how anything is encoded. Data of that or a later one needs only a new label.
-pub const ENCODING: u32 = Rules::LATEST as u32;
+pub const ENCODING: u32 = Rules::V9 as u32;
 /// Data of a format before this one can be moved only by a backup.
 pub const EARLIEST_FORMAT: u32 = 3;
 

@@ -41,7 +41,9 @@ pub use enumeration::Enum;
 pub use error::{Cause, SqlError, SqlResult, SqlState, Subject};
 pub use eval::Scope;
 pub use expr::{Comparison, Expr};
-pub use function::{ArrayOp, Function, JsonOp, MathOp, PatternOp, TextOp, TimeOp, row_count};
+pub use function::{
+    ArrayOp, Function, JsonOp, MathOp, PatternOp, TemplateOp, TextOp, TimeOp, row_count,
+};
 pub use meter::Meter;
 pub use moments::Moments;
 pub use needle::sorted_distinct;

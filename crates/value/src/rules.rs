@@ -22,16 +22,20 @@ pub enum Rules {
     V8 = 8,
     /// An error says what it is about.
     V9 = 9,
+    /// Dates are read in more styles, and `to_char` has more fields.
+    V10 = 10,
 }
 
 thread_local!(static IN_FORCE: Cell<Rules> = const { Cell::new(Rules::LATEST) });
 
 impl Rules {
     /// Those of new entries, and of everything outside a log.
-    pub const LATEST: Rules = Rules::V9;
+    pub const LATEST: Rules = Rules::V10;
 
     pub fn numbered(number: u8) -> Option<Rules> {
-        [Rules::V3, Rules::V7, Rules::V8, Rules::V9].into_iter().find(|it| *it as u8 == number)
+        [Rules::V3, Rules::V7, Rules::V8, Rules::V9, Rules::V10]
+            .into_iter()
+            .find(|it| *it as u8 == number)
     }
 
     /// Whether this thread goes by these rules or later ones.

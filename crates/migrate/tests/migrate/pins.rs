@@ -1,6 +1,6 @@
 //! What is stored may change only together with its conversion.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -8,7 +8,7 @@ use tributary_epoch::stored as epoch;
 use tributary_migrate::v8::replica::{self, VERSION};
 use tributary_migrate::v8::sequencer::{self, Event, Request};
 use tributary_migrate::v8::shard::{self, tag};
-use tributary_migrate::{ENCODING, by_name, convert, v8};
+use tributary_migrate::{ENCODING, FORMAT, by_name, convert, v8};
 use tributary_replica::stored as raft_records;
 use tributary_replica::{GroupId, LogWrite, MemoryLog};
 use tributary_store::MemoryStore;
@@ -95,10 +95,14 @@ fn the_records_of_raft_have_not_changed() {
     is_same::<replica::Postmark, tributary_replica::Postmark>();
 }
 
+fn pinned(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/pins").join(name)
+}
+
 /// With `RECORD` set, it writes the file instead.
 #[track_caller]
 fn pin(name: &str, sampler: &Sampler, advice: &str) {
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/pins").join(name);
+    let path = pinned(name);
     let shapes = sampler.shapes();
     if std::env::var_os("RECORD").is_some() {
         std::fs::write(&path, &shapes).unwrap();
@@ -147,5 +151,18 @@ fn the_working_types_are_those_of_the_current_format() {
     );
     let advice = "If this format has been released, a change needs the next: see src/lib.rs. \
         If not, run this with RECORD=1.";
-    pin(&format!("{ENCODING}.txt"), &sampler, advice);
+    pin(&format!("{FORMAT}.txt"), &sampler, advice);
+
+    // Data of that format is read without a conversion, so a type may only have gained last variants.
+    let (released, shapes) =
+        (std::fs::read_to_string(pinned(&format!("{ENCODING}.txt"))), sampler.shapes());
+    for was in released.unwrap().lines() {
+        let is_kept = |is: &str| {
+            is.strip_prefix(was).is_some_and(|it| it.is_empty() || it.starts_with(" | "))
+        };
+        assert!(
+            shapes.lines().any(is_kept),
+            "format {ENCODING} has\n{was}\nwhich now needs a conversion"
+        );
+    }
 }

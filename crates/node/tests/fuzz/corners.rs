@@ -55,6 +55,9 @@ fn each_session_is_answered_in_its_own_time_zone() {
         "SELECT id, at::date, at::timestamp, date_trunc('day', at) FROM t WHERE id < 4",
         "SELECT id, extract(hour FROM at), at + '1 mon', to_char(at, 'DD HH24') FROM t WHERE id < 4",
         "SELECT id FROM t WHERE at > '2024-03-30 23:00'",
+        "SELECT id FROM t WHERE at > '3/30/2024 11:00 PM'",
+        "SELECT id, to_timestamp('31.3.2024 ' || id, 'DD.MM.YYYY HH24') FROM t WHERE id < 4",
+        "SELECT id, to_timestamp('2024 -0' || id, 'YYYY TZH'), to_char(id, 'FM00th') FROM t WHERE id < 4",
         "SELECT id FROM t WHERE at > date '2024-03-31'",
         "SELECT min(at), max(at) FROM t",
     ];

@@ -11,7 +11,7 @@ use std::fmt::Display;
 use tributary_schema::Table;
 use tributary_value::resolve::{self, Coercion, Signature};
 use tributary_value::{
-    Comparison, Expr, Function, JsonOp, SqlError, SqlResult, Type, Value, Zone, ZoneOp,
+    Comparison, Expr, Function, JsonOp, SqlError, SqlResult, TemplateOp, Type, Value, Zone, ZoneOp,
 };
 
 use super::Binder;
@@ -157,6 +157,12 @@ impl Binder<'_> {
                     if *ty == Text { arg } else { zone.call(ZoneOp::ToLocal, [arg]) }
                 };
                 signature.build(args.into_iter().zip(&signature.args).map(local).collect())
+            }
+            ("to_timestamp", [Text, Text]) if let Some(template) = args[1].as_const() => {
+                match template.as_str().is_some_and(TemplateOp::reads_offset) {
+                    true => signature.build(args),
+                    false => zone.call(ZoneOp::FromLocal, [signature.build(args)]),
+                }
             }
             _ => return outside_utc(format_args!("{name} with a timestamptz")),
         })

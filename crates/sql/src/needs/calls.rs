@@ -19,7 +19,7 @@ pub const SURVEYED_FUNCTIONS: &str = "abs age array_agg array_append array_cat a
      left length like_escape ln log log10 lower lpad ltrim make_date masklen max md5 min mod \
      octet_length pi position pow power regexp_replace repeat replace reverse right round rpad rtrim \
      sign split_part sqrt starts_with string_agg string_to_array strpos substr substring sum timezone \
-     to_char to_json to_jsonb to_timestamp translate trunc unnest upper";
+     to_char to_date to_json to_jsonb to_timestamp translate trunc unnest upper";
 
 /// No survey can compare these. They are all the start of the transaction, which is asked of PostgreSQL itself.
 const CLOCKS: [&str; 6] = [
@@ -84,6 +84,11 @@ impl Notes {
             }
             ("split_part", _) => {
                 self.add_if(may_not_be(&args[2], |at| at > 0.0), Feature::NegativePart);
+            }
+            ("to_char", [Type::Int4 | Type::Int8 | Numeric | Float4 | Float8, _]) => {
+                let is_local =
+                    |template: &str| template.to_ascii_uppercase().contains(['D', 'G', 'L', 'S']);
+                self.add_if(may_be(&args[1], is_local), Feature::LocalNumber);
             }
             ("min" | "max", [Bytea]) => self.add(Feature::ExtremeBytes),
             ("extract" | "date_part", [_, Interval]) => {

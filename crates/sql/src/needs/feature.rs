@@ -30,6 +30,7 @@ features! {
     ReducedPrecision, None, "more than six digits of a second, of which PostgreSQL warns";
     LooseTypes, None, "a call that PostgreSQL may not resolve for these types";
     PaddedChar, None, "a cast from \"char\" to character";
+    LocalNumber, None, "to_char of a number with a template that may depend on the locale";
     SearchClause, None, "SEARCH or CYCLE";
     Extract, 14..=LAST, "extract";
     FloatLimits, 14..=LAST, "a quotient, a power or exp of floats that may be infinite";

@@ -18,8 +18,15 @@ const UNITS: &str = "microseconds ms second minute hour day week month quarter Y
     millennium dow isodow doy isoyear epoch julian timezone eon";
 const ZONES: &str =
     "UTC Asia/Tokyo America/New_York Europe/London Etc/GMT+5 EST CET MET EET +02 UTC+3 Z";
-const TEMPLATES: &str =
-    r#"YYYY YY Q MM DD HH24 hh12 MI SS MS US am PM MONTH Month mon DAY Dy FM "T" " - é"#;
+const TEMPLATES: &str = r#"YYYY YY Q MM DD HH24 hh12 MI SS MS US am PM MONTH Month mon DAY Dy FM th IYYY IW ID DDD IDDD D WW W J CC RM bc SSSS FF3 "T" " - é"#;
+const NUMBER_TEMPLATES: &str = "9 0,000 .99 .0 FM MI PR th $";
+/// Templates, with pieces of the texts that are read by them.
+const READINGS: [(&str, &str); 4] = [
+    ("YYYY-MM-DD HH24:MI:SS.US", "2024-02-29|2023/2/29| 13:45|:59.5|:60| |0|x"),
+    ("YYMMDDHH12MIAM", "240229|69|1230|0107|pm|AM| |-"),
+    ("Dy, DDth Mon YYYY", "Tue, |5th |31st |feb |MAR|ch |2024| "),
+    (r#"YYYY DDD"T"HH24TZH:TZM"#, "2024 060|2023 366|T13|+05|-08|:30| "),
+];
 const PATTERN: &str = r"a|b*|.*?|(a)|(|)|?|^|$|\||{2}|{0}|[^a]|[\w-]|[\D]|[^\S]|[[:alpha:]]|[[:word:]]|[[:ascii:]]|\W|\s|\x41|(?i)";
 const SIMILAR: &str = r#"a|%|_|#"|[a-b]|[^a]|[]a]|[[:alpha:]%]|(|)|*|#d|^"#;
 const SUBJECTS: [&str; 2] = ["aab_A", "\n é1a-"];
@@ -174,7 +181,7 @@ pub fn languages() -> Vec<String> {
     let is_time = |it: &Sampled| {
         "date time timestamp timestamptz interval".split(' ').any(|name| name == it.name)
     };
-    let templates = texts_of(&TEMPLATES.split(' ').collect::<Vec<_>>(), 40);
+    let templates = texts_of(&TEMPLATES.split(' ').collect::<Vec<_>>(), 120);
     for term in values().iter().filter(|it| is_time(it)).flat_map(Sampled::terms) {
         for unit in UNITS.split(' ') {
             cases.extend(
@@ -184,6 +191,18 @@ pub fn languages() -> Vec<String> {
         }
         cases.extend(ZONES.split(' ').map(|zone| format!("{term} AT TIME ZONE '{zone}'")));
         cases.extend(templates.iter().map(|it| format!("to_char({term}, {})", quoted(it))));
+    }
+    for template in texts_of(&NUMBER_TEMPLATES.split(' ').collect::<Vec<_>>(), 600) {
+        let call = |number| format!("to_char({number}, {})", quoted(&template));
+        cases.extend(
+            ["0", "-7", "0.495", "-1234.5", "21::int8", "2.5::float8", "-0.001::float4"].map(call),
+        );
+    }
+    for (template, texts) in READINGS {
+        for text in texts_of(&texts.split('|').collect::<Vec<_>>(), 300) {
+            let call = |name| format!("{name}({}, {})", quoted(&text), quoted(template));
+            cases.extend(["to_date", "to_timestamp"].map(call));
+        }
     }
     let pieces: Vec<_> =
         PATTERN.replace(r"\|", "¦").split('|').map(|it| it.replace('¦', "|")).collect();

@@ -114,7 +114,7 @@ SELECT ctid FROM t
 --> 0A000: the system column ctid is not supported (at 8)
 SELECT * FROM pg_stat_bgwriter
 --> 0A000: the relation pg_catalog.pg_stat_bgwriter is not supported (at 15)
-SELECT date 'Jan 31 2024'
---> 0A000: writing a date as "Jan 31 2024" is not supported (at 13)
+SELECT date 'Jan 31 13:45 2024'
+--> 0A000: writing a date as "Jan 31 13:45 2024" is not supported (at 13)
 SELECT to_json(ROW(t.*, 1)) FROM t
 --> 0A000: * within a row is not supported (at 8)

@@ -3,6 +3,7 @@
 //! Years are astronomical here: 1 BC is year 0.
 
 mod interval;
+mod styles;
 pub mod text;
 pub mod zone;
 
@@ -12,6 +13,23 @@ use crate::{Interval, Rules, SqlError, SqlResult, Type};
 pub const SECOND: i64 = 1_000_000;
 pub const MINUTE: i64 = 60 * SECOND;
 pub const HOUR: i64 = 60 * MINUTE;
+
+pub const MONTH_NAMES: [&str; 12] = [
+    "January",
+    "February",
+    "March",
+    "April",
+    "May",
+    "June",
+    "July",
+    "August",
+    "September",
+    "October",
+    "November",
+    "December",
+];
+pub const DAY_NAMES: [&str; 7] =
+    ["Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday", "Sunday"];
 
 const FIRST_DAY: i64 = -2_451_545;
 const LAST_DATE: i64 = 2_145_031_948;

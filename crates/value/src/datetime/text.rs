@@ -1,4 +1,4 @@
-//! Dates, times and intervals as text: ISO 8601 in and out, and PostgreSQL's style for intervals.
+//! Dates, times and intervals as text: ISO 8601 in and out, [other styles](super::styles) in, and PostgreSQL's for intervals.
 //!
 //! A time zone within a value is UTC or a numeric offset. `'now'` would need a clock.
 
@@ -166,6 +166,19 @@ impl<'a> Cursor<'a> {
         ))
     }
 
+    /// A [clock](Self::clock), with any `am` or `pm` after it.
+    fn time_of_day(&mut self) -> Option<(i128, bool)> {
+        let hours = Cursor(self.0).number()?;
+        let (micros, is_valid) = self.clock()?;
+        let word = self.0.trim_ascii_start().split_at_checked(2).filter(|_| Rules::V10.hold());
+        let Some((half @ ("am" | "pm"), rest)) = word else { return Some((micros, is_valid)) };
+        // PostgreSQL reads `1:02.5` as minutes, and may carry a second into the hour or not.
+        let is_plain = micros / i128::from(HOUR) == hours.into() || !is_valid;
+        self.0 = Some(rest).filter(|it| is_plain && (it.is_empty() || it.starts_with(' ')))?;
+        let shift = hours % 12 - hours + if half == "pm" { 12 } else { 0 };
+        Some((micros + i128::from(shift) * i128::from(HOUR), is_valid && hours <= 12))
+    }
+
     /// Microseconds east of Greenwich, or zero if there is no zone, and whether its parts are in range.
     fn zone(&mut self) -> Option<(i64, bool)> {
         let Some(sign) = self.sign() else {
@@ -201,8 +214,8 @@ fn field_overflow(text: &str) -> SqlError {
     )
 }
 
-/// Whether it looks like what only PostgreSQL reads: `Jan 31 2024`, `1/31/2024`, `1:45 pm`,
-/// `20240131T134500`, or a time with the name of a zone.
+/// Whether it looks like what only PostgreSQL reads: `Jan 31 13:45 2024`, `20240131T134500`,
+/// or a time with the name of a zone.
 fn is_in_another_style(text: &str) -> bool {
     const MONTHS: &str = "jan feb mar apr may jun jul aug sep oct nov dec";
     let lower = text.to_ascii_lowercase();
@@ -237,11 +250,14 @@ fn parse_parts(text: &str, ty: Type) -> SqlResult<Parts> {
         }
         _ => {}
     }
-    let mut cursor = Cursor(&lower);
+    let restyled =
+        super::styles::year_first(&lower).filter(|_| ty != Type::Time && Rules::V10.hold());
+    let mut cursor = Cursor(restyled.as_ref().unwrap_or(&lower));
     let date = if cursor.at_clock() { None } else { Some(cursor.date().ok_or_else(invalid)?) };
     let bc = cursor.skip_spaces().eat("bc");
     cursor.skip_spaces().eat("t");
-    let clock = if cursor.at_clock() { Some(cursor.clock().ok_or_else(invalid)?) } else { None };
+    let clock =
+        if cursor.at_clock() { Some(cursor.time_of_day().ok_or_else(invalid)?) } else { None };
     let before_zone = cursor.skip_spaces().0;
     let (offset, is_in_range) = cursor.zone().ok_or_else(invalid)?;
     let is_zoned = cursor.0 != before_zone;
@@ -259,7 +275,7 @@ fn parse_parts(text: &str, ty: Type) -> SqlResult<Parts> {
     if year_zero || bad_clock || date.is_some_and(|date| !date.is_valid()) {
         return Err(field_overflow(text));
     }
-    accidents::check_spelling(text, ty)?;
+    accidents::check_spelling(restyled.as_deref().unwrap_or(text), ty)?;
     Ok(Parts {
         days: date.map(Civil::days),
         time: clock.map(|(micros, _)| micros as i64),

@@ -125,7 +125,7 @@ impl Function {
             Function::Pattern(_) | Function::Json(_) => (50, 2),
             Function::Print(_) | Function::Array(_) => (100, 8),
             Function::Template(TemplateOp::Format) => (100, 4),
-            Function::Template(TemplateOp::Timestamp) => (100, 600),
+            Function::Template(_) => (100, 600),
             Function::Time(TimeOp::Part) => (500, 8),
             Function::Time(_) | Function::Inet(_) => (100, 8),
             Function::Zone(_) | Function::Ambient(_) => (500, 8),

@@ -419,6 +419,15 @@ impl Table<'_> {
             let op = if other == Timestamp { ZoneOp::ToLocal } else { ZoneOp::FromLocal };
             self.add("timezone", &[Text, ty], other, Recipe::Call(Function::Zone(op)));
         }
+        let template = |op| Recipe::Call(Function::Template(op));
+        self.add("to_char", &[Interval, Text], Text, template(TemplateOp::Interval));
+        for (ty, digits) in
+            [(Int4, None), (Int8, None), (Numeric, None), (Float4, Some(6)), (Float8, Some(15))]
+        {
+            self.add("to_char", &[ty, Text], Text, template(TemplateOp::Number(digits)));
+        }
+        self.add("to_date", &[Text, Text], Date, template(TemplateOp::ReadDate));
+        self.add("to_timestamp", &[Text, Text], Timestamptz, template(TemplateOp::ReadTimestamp));
         self.add("to_timestamp", &[Float8], Timestamptz, FromUnix);
         self.add("make_date", &[Int4, Int4, Int4], Date, MakeDate);
         self.add("now current_timestamp transaction_timestamp", &[], Timestamptz, AmbientCall::Now);

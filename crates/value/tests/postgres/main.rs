@@ -5,6 +5,7 @@
 //! and [`is_known_difference`] lists the other exceptions.
 
 mod samples;
+mod templates;
 
 use std::collections::BTreeMap;
 

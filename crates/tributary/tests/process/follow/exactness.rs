@@ -507,7 +507,7 @@ async fn a_cache_whose_constant_pattern_is_lacking_is_not_said_to_serve() {
         INSERT INTO notes VALUES (1, '2024-01-01', 'a b'); CREATE CACHE plain AS SELECT id FROM notes";
     run(&client, table).await;
     for (name, what, expected, reason) in [
-        ("a", "to_char(day, 'DDth')", "01st", "to_char with"),
+        ("a", "to_char(day, 'TMMon')", "Jan", "to_char with"),
         ("b", r"body ~ '\ya\y'", "t", "regular expression"),
         ("c", "format('%I', body)", "\"a b\"", "format() specifier"),
     ] {
