@@ -54,7 +54,7 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 **Large clusters** ([where the time goes](where-the-time-goes.md), [a generator that can send the target](lean-client.md), [a map](scale.md), [cache nodes](cache-nodes.md), and the [first](first-large-runs.md), [second](second-large-runs.md), [third](tenth-of-the-target.md) and [fourth](fourth-large-run.md) runs)
 
 - [Small changes ride with their notices](riders.md), [cheaper frames](frames.md), and [a slower pace](idle-cost.md)
-- [Mirrors and pods](mirrors.md), [excerpts](excerpts.md), [a fill that calls many nodes](wide-fills.md), and [one gatherer for a site-wide ranking](gatherer.md)
+- [Mirrors and pods](mirrors.md), [excerpts](excerpts.md), [both as one cache](source-keys.md), [a fill that calls many nodes](wide-fills.md), and [one gatherer for a site-wide ranking](gatherer.md)
 - [A rig for one of forty](one-of-forty.md), and scenarios of the cliffs
 - [The lease](lease.md), by which a pool sees its own writes, and [how long a read is held](held-reads.md), on the way to [a schedule](schedule.md), and [machines' clocks](clocks-of-machines.md)
 - [Failing over in a third of a second](quick-failover.md)

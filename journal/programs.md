@@ -64,7 +64,7 @@ The kernel was 36%, futures and other generic code 22%, the workers' loop 6% and
 
 ## Reads that go back: measured, and not yet in
 
-On the rig over a third of reads are held, and many of those go back to an earlier epoch. [`current-excerpts.patch`](current-excerpts.patch) has two changes for that and for remote keys.
+On the rig over a third of reads are held, and many of those go back to an earlier epoch. A patch had two changes for that and for remote keys, which [have since been built](source-keys.md).
 
 1. **A lookup that never calls.** A node without the replica took the slow way whenever its mirror or excerpt was an epoch off, although the frames had the changes.
 2. **Excerpts take the changes that ride in frames,** until 16 have gone unread, instead of ending at the first.

@@ -14,7 +14,7 @@ use std::ops::ControlFlow;
 use tributary_schema::varint::take;
 use tributary_schema::{Blob, Entry, KeyHash, SourceId};
 
-use crate::KeyRange;
+use crate::{Hold, KeyRange};
 
 /// A loan lets no other task run, so it is for no more keys, entries and bytes than these.
 const MOST_KEYS: usize = 1024;
@@ -87,6 +87,8 @@ pub struct Found {
 #[derive(Default)]
 pub struct Haul {
     pub found: Found,
+    /// If there is a list, a loan adds a hold for each key that was fetched from another node. Nothing here empties it.
+    pub holds: Option<Vec<Hold>>,
     /// The keys and bounds that are asked for.
     names: Vec<u8>,
     asks: Vec<Ask>,
@@ -114,7 +116,12 @@ impl Ask {
     }
 }
 
-impl Sought<'_> {
+impl<'a> Sought<'a> {
+    pub fn of(source: SourceId, KeyRange { key, after, through, .. }: &'a KeyRange) -> Self {
+        let (after, through) = (after.as_deref(), through.as_deref());
+        Self { key, hash: KeyHash::of(source, key), after, through }
+    }
+
     /// With no limit.
     pub fn to_range(self) -> KeyRange {
         let (after, through) = (self.after.map(Blob::copy), self.through.map(Blob::copy));
@@ -245,6 +252,10 @@ impl Found {
             self.truncate(kept);
             return None;
         }
+        // What a run lacks beyond the last place that ranks would not be wanted.
+        if self.entries.len() - kept >= wanted {
+            short.retain(|at| runs[*at].2.boundary < last);
+        }
         // Its lookup will bring back what was taken of a short run, so that has rightly displaced others' entries.
         for at in &short {
             let is_its = |entry: &mut Taken| entry.asker.number == runs[*at].0.number;
@@ -367,13 +378,13 @@ impl Haul {
         (1..=MOST_KEYS).contains(&self.lacking.len())
     }
 
-    /// Reads the lacking keys that `open` has exact runs of. Returns how many no longer lack.
+    /// Reads the lacking keys that `open` has exact runs of. It is asked of each once, in order. Returns how many no longer lack.
     #[inline]
     pub fn borrow<'a, S: Fn(usize) -> bool>(
         &mut self,
         mut open: impl FnMut(&Sought) -> Option<Run<'a, S>>,
     ) -> usize {
-        let Self { found, names, asks, lacking, wanted, is_merged } = self;
+        let Self { found, names, asks, lacking, wanted, is_merged, .. } = self;
         let before = lacking.len();
         if !*is_merged || before == 1 {
             lacking.retain(|at| {
@@ -411,7 +422,7 @@ impl Haul {
         &mut self,
         mut show: impl FnMut(&Sought, &mut Visitor) -> Option<bool>,
     ) -> Option<usize> {
-        let Self { found, names, asks, lacking, wanted, is_merged } = self;
+        let Self { found, names, asks, lacking, wanted, is_merged, .. } = self;
         let has_one_window =
             *is_merged && asks.iter().all(|ask| ask.asker.group == asks[0].asker.group);
         let (before, mut is_over, mut last) = (lacking.len(), false, None::<Taken>);

@@ -10,9 +10,12 @@
 //! Rolling may leave it short, and it is then extended from that boundary. It takes only the changes up to there, and
 //! ends the window early rather than take very many, so a write to a large key costs a reader only what it reads.
 
+mod far;
+
 use std::sync::Arc;
 
 use futures::FutureExt;
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tributary_epoch::{Cluster, Epoch, ShardId, Span};
@@ -26,7 +29,7 @@ use tributary_value::key;
 use super::changes::{Mention, mentions};
 use super::epochs::{moment, reach, touches};
 use super::gather::ask_gatherers;
-use super::mirror::{Mirror, Mirrors, Probed, Prober};
+use super::mirror::{Hold, Mirrors, Probed, Prober};
 use super::{Fetcher, ReadClass, ReadError, Trail};
 use crate::machine::{BucketId, Sheet};
 use crate::messages::{Answer, Question};
@@ -42,10 +45,20 @@ pub(super) struct Lookups {
     pub fetcher: Arc<Fetcher>,
     pub mirrors: Arc<Mirrors>,
     /// Only so that it can get ready for the keys.
-    pub store: Arc<dyn Store>,
+    store: Arc<dyn Store>,
+    flights: far::Flights,
 }
 
 impl Lookups {
+    pub fn new(fetcher: Arc<Fetcher>, mirrors: Arc<Mirrors>, store: Arc<dyn Store>) -> Self {
+        Self { fetcher, mirrors, store, flights: far::Flights::default() }
+    }
+
+    fn of<'a>(&'a self, source: &'a Source, epoch: Epoch, class: ReadClass) -> Lookup<'a> {
+        let (target, definition) = (Target::Source(source.id), &source.definition);
+        Lookup { lookups: self, target, definition, epoch, class, may_call: true, holds: None }
+    }
+
     /// See [`Shards::lookup`](super::Shards::lookup).
     pub async fn lookup(
         &self,
@@ -54,8 +67,31 @@ impl Lookups {
         ranges: &[KeyRange],
         class: ReadClass,
     ) -> Result<Vec<Window>, ReadError> {
-        let (target, definition) = (Target::Source(source.id), &source.definition);
-        Lookup { lookups: self, target, definition, epoch, class }.run(ranges).await
+        self.of(source, epoch, class).run(ranges).await
+    }
+
+    /// See [`Shards::lookup_and_hold`](super::Shards::lookup_and_hold).
+    pub async fn lookup_and_hold(
+        &self,
+        source: &Source,
+        epoch: Epoch,
+        ranges: &[KeyRange],
+    ) -> Result<(Vec<Window>, Vec<Hold>), ReadError> {
+        let holds = Mutex::default();
+        let lookup = Lookup { holds: Some(&holds), ..self.of(source, epoch, ReadClass::Fill) };
+        let windows = lookup.run(ranges).await?;
+        Ok((windows, holds.into_inner()))
+    }
+
+    /// See [`Shards::lookup_at_once`](super::Shards::lookup_at_once).
+    pub fn lookup_at_once(
+        &self,
+        source: &Source,
+        epoch: Epoch,
+        ranges: &[KeyRange],
+    ) -> Option<Vec<Window>> {
+        let lookup = Lookup { may_call: false, ..self.of(source, epoch, ReadClass::Fill) };
+        lookup.run(ranges).now_or_never()?.ok()
     }
 
     /// See [`Shards::lookup_table`](super::Shards::lookup_table).
@@ -65,8 +101,8 @@ impl Lookups {
         epoch: Epoch,
         ranges: &[KeyRange],
     ) -> Result<Vec<Window>, ReadError> {
-        let target = Target::Table(definition.clone());
-        Lookup { lookups: self, target, definition, epoch, class: ReadClass::Uncached }
+        let (target, class) = (Target::Table(definition.clone()), ReadClass::Uncached);
+        Lookup { lookups: self, target, definition, epoch, class, may_call: true, holds: None }
             .run(ranges)
             .await
     }
@@ -79,10 +115,8 @@ impl Lookups {
         (range, most): (KeyRange, usize),
         class: ReadClass,
     ) -> Result<Window, ReadError> {
-        let (target, definition) = (Target::Source(source.id), &source.definition);
         let kept = KeyRange { limit: most, ..range.clone() };
-        let lookup = Lookup { lookups: self, target, definition, epoch, class };
-        let mut window = lookup.scatter(&[range]).await?.remove(0);
+        let mut window = self.of(source, epoch, class).scatter(&[range]).await?.remove(0);
         fit(&mut window, &kept);
         Ok(window)
     }
@@ -94,6 +128,10 @@ struct Lookup<'a> {
     definition: &'a Definition,
     epoch: Epoch,
     class: ReadClass,
+    /// Otherwise it fails where it would have to ask another node.
+    may_call: bool,
+    /// If the caller wants a hold on each key that is fetched.
+    holds: Option<&'a Mutex<Vec<Hold>>>,
 }
 
 /// A range's shard, and its position among the ranges.
@@ -111,6 +149,16 @@ struct Roll {
 impl Lookup<'_> {
     fn cluster(&self) -> &Cluster {
         &self.lookups.fetcher.cluster
+    }
+
+    async fn fetch(&self, questions: Vec<(ShardId, Question)>) -> Result<Vec<Answer>, ReadError> {
+        let fetcher = &self.lookups.fetcher;
+        if self.may_call {
+            return fetcher.fetch(questions, self.class).await;
+        }
+        let answer =
+            |(shard, question): &(_, _)| fetcher.service.answer(*shard, question, self.class);
+        questions.iter().map(answer).collect::<Result<_, _>>().map_err(|_| ReadError::Unavailable)
     }
 
     async fn run(self, ranges: &[KeyRange]) -> Result<Vec<Window>, ReadError> {
@@ -142,7 +190,10 @@ impl Lookup<'_> {
     /// Exact windows, which may be shorter or longer than their limits.
     async fn read(&self, ranges: &[KeyRange]) -> Result<Vec<Window>, ReadError> {
         match self.definition.kind {
-            SourceKind::Scattered => self.gather(ranges).boxed().await,
+            SourceKind::Scattered if matches!(self.target, Target::Source(_)) => {
+                self.read_far(ranges).boxed().await
+            }
+            SourceKind::Scattered => self.scatter(ranges).boxed().await,
             SourceKind::Table if self.definition.key.is_empty() => {
                 self.scatter(ranges).boxed().await
             }
@@ -177,49 +228,43 @@ impl Lookup<'_> {
         Ok(Some((source, built.ok_or(ReadError::Gone)?.max(recent))))
     }
 
-    /// Asks mirrors if the source has any, and otherwise the shards.
+    /// Asks this node's mirror first, if the source has one.
     async fn read_keys(&self, ranges: &[KeyRange]) -> Result<Vec<Window>, ReadError> {
-        if let Target::Source(source) = self.target {
-            if ranges.len() > 1 && self.class != ReadClass::Uncached {
-                self.lookups.mirrors.note_demand(source, ranges.len() as u64);
-            }
-            if let Some(mirror) = self.lookups.mirrors.of(source)
-                && let Some(windows) = self.read_mirrors(source, &mirror, ranges).await?
-            {
-                return Ok(windows);
-            }
+        let (Target::Source(source), Lookups { fetcher, mirrors, .. }) =
+            (&self.target, self.lookups)
+        else {
+            return self.route(ranges).await;
+        };
+        if ranges.len() > 1 && self.class != ReadClass::Uncached {
+            mirrors.note_demand(*source, ranges.len() as u64);
         }
-        self.route(ranges).await
+        let Some(mirror) = mirrors.of(*source) else { return self.route(ranges).await };
+        let mut probed = Prober { fetcher, mirrors }.probe(&mirror, self.epoch, ranges, self.class);
+        self.bring_to_epoch(*source, ranges, &mut probed).await?;
+        if !probed.open.is_empty() {
+            let found = Box::pin(self.route(&pick(ranges, &probed.open))).await?;
+            put_back(&mut probed.windows, &probed.open, found);
+        }
+        Ok(probed.windows)
     }
 
-    /// `None` if what the mirrors gave could not be brought to the epoch.
-    async fn read_mirrors(
+    /// Rolls the windows that are of another epoch. If it cannot, they are open again.
+    async fn bring_to_epoch(
         &self,
         source: SourceId,
-        mirror: &Mirror,
         ranges: &[KeyRange],
-    ) -> Result<Option<Vec<Window>>, ReadError> {
-        let Self { lookups: Lookups { fetcher, mirrors, .. }, epoch, class, .. } = *self;
-        let prober = Prober { fetcher, mirrors };
-        let mut probed = prober.probe(mirror, epoch, ranges, class);
-        if !probed.open.is_empty() {
-            Box::pin(prober.probe_pod((source, mirror), epoch, ranges, class, &mut probed)).await;
-        }
-        let Probed { mut windows, elsewhen: mut stale, open } = probed;
-        if !stale.is_empty() {
+        Probed { windows, elsewhen, open }: &mut Probed,
+    ) -> Result<(), ReadError> {
+        let mut stale = std::mem::take(elsewhen);
+        let is_any_elsewhen = !stale.is_empty();
+        stale.retain(|(slot, label)| self.may_differ(source, &ranges[*slot], *label));
+        if is_any_elsewhen {
             self.check_heard(source)?;
         }
-        stale.retain(|(slot, label)| self.may_differ(source, &ranges[*slot], *label));
-        if !stale.is_empty() && Box::pin(self.roll(&stale, ranges, &mut windows)).await.is_err() {
-            return Ok(None);
+        if !stale.is_empty() && Box::pin(self.roll(&stale, ranges, windows)).await.is_err() {
+            open.extend(stale.iter().map(|(slot, _)| *slot));
         }
-        if !open.is_empty() {
-            let rest: Vec<_> = open.iter().map(|slot| ranges[*slot].clone()).collect();
-            for (slot, window) in open.into_iter().zip(Box::pin(self.route(&rest)).await?) {
-                windows[slot] = window;
-            }
-        }
-        Ok(Some(windows))
+        Ok(())
     }
 
     /// The frames after a source was dropped are silent about it, whatever changed. This proves that
@@ -234,17 +279,17 @@ impl Lookup<'_> {
         !self.cluster().is_untouched(source, KeyHash::of(source, &range.key), after, through)
     }
 
-    /// Asks each key's own shard.
+    /// Asks this node's replicas, and then looks further for the keys that they could not give.
     async fn route(&self, ranges: &[KeyRange]) -> Result<Vec<Window>, ReadError> {
         let homes = self.homes(ranges);
         let Some(&(first, _)) = homes.first() else { return Ok(Vec::new()) };
         let (index, mut sheet) = (self.index(first)?, Sheet::new(ranges, MAX_ENTRIES));
-        let (mut elsewhere, mut stale) = (Vec::new(), Vec::new());
+        let (mut elsewhere, mut stale) = (SmallVec::<[usize; 8]>::new(), Vec::new());
         let reads_before = disk_reads();
         for group in homes.chunk_by(same_shard) {
             match self.read_here(group, index, &mut sheet) {
                 Some(label) => self.note_stale(group, label, ranges, &mut stale),
-                None => elsewhere.push(group),
+                None => elsewhere.extend(group.iter().map(|(_, slot)| *slot)),
             }
         }
         let mut windows = sheet.windows;
@@ -253,44 +298,13 @@ impl Lookup<'_> {
                 // The disk has been told what to fetch, and asking again at once would be too soon.
                 tokio::task::yield_now().await;
             }
-            if let Some(recalled) = Box::pin(self.recall(ranges)).await {
-                return Ok(recalled);
-            }
-            Box::pin(self.ask_around(&elsewhere, ranges, &mut windows, &mut stale)).await?;
+            let found = Box::pin(self.read_far(&pick(ranges, &elsewhere))).await?;
+            put_back(&mut windows, &elsewhere, found);
         }
         if !stale.is_empty() {
             Box::pin(self.roll(&stale, ranges, &mut windows)).await?;
         }
-        if !elsewhere.is_empty() {
-            self.remember(ranges, &windows);
-        }
         Ok(windows)
-    }
-
-    /// A window that this node has fetched before, rolled to the epoch, unless it is now short.
-    async fn recall(&self, ranges: &[KeyRange]) -> Option<Vec<Window>> {
-        let (&Target::Source(source), [range]) = (&self.target, ranges) else { return None };
-        let (label, window) =
-            self.lookups.mirrors.recall(self.cluster(), source, range, self.epoch)?;
-        let mut windows = vec![window];
-        self.roll(&[(0, label)], ranges, &mut windows).await.ok()?;
-        fit(&mut windows[0], &KeyRange { limit: range.limit.saturating_mul(2), ..range.clone() });
-        if windows[0].entries.len() < range.limit && windows[0].boundary.is_some() {
-            return None;
-        }
-        self.remember(ranges, &windows);
-        Some(windows)
-    }
-
-    fn remember(&self, ranges: &[KeyRange], windows: &[Window]) {
-        if let (&Target::Source(source), [range], [window]) = (&self.target, ranges, windows) {
-            // Where a replica is here, the store's cache has the quiet keys.
-            let shard = self.cluster().membership().shard_of(key::shard_hash_encoded(&range.key));
-            let is_far = self.class != ReadClass::Uncached
-                && !self.lookups.fetcher.service.has_replica(shard);
-            let (name, found) = ((source, range), (self.epoch, window));
-            self.lookups.mirrors.remember(self.cluster(), name, found, is_far);
-        }
     }
 
     /// Returns the epoch at which the group's windows are exact, if a replica here could fill them in.
@@ -312,34 +326,34 @@ impl Lookup<'_> {
         })
     }
 
-    async fn ask_around(
-        &self,
-        groups: &[&[Home]],
-        ranges: &[KeyRange],
-        windows: &mut [Window],
-        stale: &mut Vec<Stale>,
-    ) -> Result<(), ReadError> {
+    /// Asks each key's own shard, at whichever replica answers.
+    async fn ask_shards(&self, ranges: &[KeyRange]) -> Result<Vec<Window>, ReadError> {
+        let (mut windows, mut stale) = (vec![Window::default(); ranges.len()], Vec::new());
+        let homes = self.homes(ranges);
+        let groups: SmallVec<[_; 4]> = homes.chunk_by(same_shard).collect();
         let (mut questions, mut repayments) = (Vec::with_capacity(groups.len()), Vec::new());
-        for group in groups {
+        for group in &groups {
             let ranges = group.iter().map(|&(_, slot)| ranges[slot].clone()).collect();
             questions.push((group[0].0, self.question(group[0].0, ranges)?));
         }
-        for (group, answer) in
-            groups.iter().zip(self.lookups.fetcher.fetch(questions, self.class).await?)
-        {
+        for (group, answer) in groups.iter().zip(self.fetch(questions).await?) {
             let Labelled { label, windows: found, owed } =
                 answer.into_windows(group.len(), self.epoch)?;
             group.iter().zip(found).for_each(|(&(_, slot), window)| windows[slot] = window);
-            self.note_stale(group, label, ranges, stale);
+            self.note_stale(group, label, ranges, &mut stale);
             self.plan_repayment(group, (label, owed), ranges, &mut repayments).await?;
         }
-        if repayments.is_empty() {
-            return Ok(());
+        if !repayments.is_empty() {
+            let repaid = Box::pin(self.make_rolls(repayments, ranges, &mut windows)).await;
+            repaid.map_err(|error| match error {
+                ReadError::Unavailable | ReadError::TooOld => ReadError::Owed,
+                other => other,
+            })?;
         }
-        self.make_rolls(repayments, ranges, windows).await.map_err(|error| match error {
-            ReadError::Unavailable | ReadError::TooOld => ReadError::Owed,
-            other => other,
-        })
+        if !stale.is_empty() {
+            Box::pin(self.roll(&stale, ranges, &mut windows)).await?;
+        }
+        Ok(windows)
     }
 
     /// Notes what an index has passed over, on its way to `label`, that may have changed a group's keys.
@@ -406,18 +420,16 @@ impl Lookup<'_> {
         homes
     }
 
-    async fn gather(&self, ranges: &[KeyRange]) -> Result<Vec<Window>, ReadError> {
-        if let Some(recalled) = self.recall(ranges).await {
-            return Ok(recalled);
-        }
-        let (Target::Source(source), [range]) = (&self.target, ranges) else {
-            return self.scatter(ranges).await;
-        };
-        let asking = ask_gatherers(&self.lookups.fetcher, *source, self.epoch, range, self.class);
+    async fn gather(
+        &self,
+        source: SourceId,
+        ranges: &[KeyRange],
+    ) -> Result<Vec<Window>, ReadError> {
+        let ([range], true) = (ranges, self.may_call) else { return self.scatter(ranges).await };
+        let asking = ask_gatherers(&self.lookups.fetcher, source, self.epoch, range, self.class);
         if let Some((label, window)) = asking.await? {
             let mut windows = vec![window];
             if self.roll(&[(0, label)], ranges, &mut windows).await.is_ok() {
-                self.remember(ranges, &windows);
                 return Ok(windows);
             }
         }
@@ -430,7 +442,7 @@ impl Lookup<'_> {
             questions.push((shard.id, self.question(shard.id, ranges.to_vec())?));
         }
         let mut windows = vec![Window::default(); ranges.len()];
-        for answer in self.lookups.fetcher.fetch(questions, self.class).await? {
+        for answer in self.fetch(questions).await? {
             for (window, part) in
                 windows.iter_mut().zip(answer.into_windows(ranges.len(), self.epoch)?.windows)
             {
@@ -514,7 +526,7 @@ impl Lookup<'_> {
             (span.shard, Question::Places { span: span.clone(), source, ranges })
         };
         let questions = Vec::from_iter(pulls.into_iter().map(question));
-        let answers = self.lookups.fetcher.fetch(questions, self.class).await?.into_iter();
+        let answers = self.fetch(questions).await?.into_iter();
         let mut answers = Vec::from_iter(answers.map(|answer| match answer {
             Answer::Places(each) => each.into_iter(),
             _ => Default::default(),
@@ -537,6 +549,15 @@ impl Lookup<'_> {
         }
         Ok(())
     }
+}
+
+fn pick(ranges: &[KeyRange], slots: &[usize]) -> SmallVec<[KeyRange; 1]> {
+    slots.iter().map(|slot| ranges[*slot].clone()).collect()
+}
+
+/// For the windows that were found for what was [picked](pick).
+fn put_back(windows: &mut [Window], slots: &[usize], found: Vec<Window>) {
+    slots.iter().zip(found).for_each(|(slot, window)| windows[*slot] = window);
 }
 
 fn same_shard(a: &Home, b: &Home) -> bool {

@@ -62,8 +62,8 @@ pub use self::health::Health;
 use self::locks::Tenancies;
 pub use self::locks::{LockMark, Locker, Released, Takeover};
 use self::lookup::Lookups;
-pub use self::mirror::MirrorConfig;
 use self::mirror::Mirrors;
+pub use self::mirror::{Hold, MirrorConfig};
 use self::route::Leaders;
 pub use self::scan::Scan;
 use self::write::{Claims, Replacement, Writer};
@@ -118,7 +118,8 @@ impl Shards {
         let tenancies = Tenancies::new(writer.leaders.clone());
         locks::answer_inquiries(&tenancies);
         let mirrors = Mirrors::start(mirrors, store.clone(), &fetcher);
-        let lookups = Arc::new(Lookups { fetcher: fetcher.clone(), mirrors, store: store.clone() });
+        let lookups = Arc::new(Lookups::new(fetcher.clone(), mirrors, store.clone()));
+        host.spawn(lookups.clone().renew_excerpts());
         Gatherer::start(lookups.clone());
         crate::snapshot::serve(host, cluster.clone(), service.clone());
         fleet.host_shards(service::Hosting { service, fetcher: fetcher.clone(), store, replicas });
@@ -128,6 +129,12 @@ impl Shards {
     /// Where this node's fills and uncached reads wait for their turn.
     pub fn admission(&self) -> &Admission {
         &self.0.fetcher.service.admission
+    }
+
+    /// Whether this node has the mirrors that it should have before clients come, or is not getting them. One that
+    /// has every shard needs none. It becomes true without any traffic, and then stays so.
+    pub fn is_warm(&self) -> bool {
+        self.0.lookups.mirrors.is_warm(&self.0.fetcher)
     }
 
     /// Which peers are slow, for anyone who has a choice of them.
@@ -151,6 +158,17 @@ impl Shards {
         self.0.lookups.lookup(source, epoch, ranges, class)
     }
 
+    /// A fill's [`Shards::lookup`], with a hold on each key that it fetched from another node. Those are kept
+    /// however little memory there is for them.
+    pub fn lookup_and_hold(
+        &self,
+        source: &Source,
+        epoch: Epoch,
+        ranges: &[KeyRange],
+    ) -> impl Future<Output = Result<(Vec<Window>, Vec<Hold>), ReadError>> {
+        self.0.lookups.lookup_and_hold(source, epoch, ranges)
+    }
+
     /// [`Shards::lookup`] for a definition placed in its table, which need not be in the catalog.
     pub fn lookup_table(
         &self,
@@ -161,7 +179,8 @@ impl Shards {
         self.0.lookups.lookup_table(definition, epoch, ranges)
     }
 
-    /// A fill's [`Shards::lookup`], if this node has the replicas and they can answer without waiting.
+    /// A fill's [`Shards::lookup`], if this node can make it by itself and without waiting. A key that
+    /// its mirror or an excerpt has at another epoch is rolled with what the frames carry.
     pub fn lookup_at_once(
         &self,
         source: &Source,
@@ -171,12 +190,12 @@ impl Shards {
         self.0.lookups.lookup_at_once(source, epoch, ranges)
     }
 
-    /// Gives a fill's `haul` the keys that this node's mirror has, exact at `epoch`.
+    /// Gives a fill's `haul` the keys that this node's mirrors and excerpts have, exact at `epoch`.
     pub fn lend(&self, source: &Source, epoch: Epoch, haul: &mut Haul) {
         self.0.lookups.lend(source, epoch, haul)
     }
 
-    /// The same from this node's replicas too. `None` once some key needs another node, the disk or a wait.
+    /// The same from this node's replicas too. `None` once one of those needs the disk or a wait.
     pub fn lend_nearby(&self, source: &Source, epoch: Epoch, haul: &mut Haul) -> Option<()> {
         self.0.lookups.lend_nearby(source, epoch, haul)
     }

@@ -2,17 +2,15 @@
 //!
 //! Invariant: nothing here waits, and nothing is given that is not exact at the epoch.
 
-use futures::FutureExt;
 use smallvec::SmallVec;
 use tributary_epoch::{Epoch, Moment, ShardId};
-use tributary_schema::{Definition, Source, SourceKind, Window};
-use tributary_value::key;
+use tributary_schema::{Definition, Source, SourceKind};
 
 use super::epochs::is_unchanged;
 use super::fetch::Fetcher;
 use super::haul::{Haul, Sought, Visitor};
 use super::lookup::Lookups;
-use crate::{KeyRange, ReadClass};
+use crate::ReadClass;
 
 /// Those of the shards that one loan has read so far.
 type Moments = SmallVec<[(ShardId, Moment); 4]>;
@@ -24,10 +22,7 @@ impl Lookups {
             return;
         }
         let (cluster, at) = (&self.fetcher.cluster, (source.id, epoch));
-        let mut lent = self.mirrors.lend(cluster, at, haul);
-        if lent == 0 && haul.hashes().len() == 1 {
-            lent = self.mirrors.lend_excerpt(cluster, at, haul);
-        }
+        let lent = self.mirrors.lend(cluster, at, haul);
         if lent > 0 {
             self.note_demand(source, haul, lent);
             self.fetcher.service.count_lookups(ReadClass::Fill, lent);
@@ -46,7 +41,7 @@ impl Lookups {
         Some(())
     }
 
-    /// Shows one key of a replica, and returns whether that was exact.
+    /// Shows one key of a replica, and returns whether that was exact. One that no replica here has never is.
     fn visit(
         &self,
         (source, epoch): (&Source, Epoch),
@@ -56,6 +51,9 @@ impl Lookups {
     ) -> Option<bool> {
         let Fetcher { cluster, service, .. } = &*self.fetcher;
         let shard = cluster.membership().shard_of(hash.shard_hash());
+        if !service.has_replica(shard) {
+            return Some(false);
+        }
         service.look_up(shard, ReadClass::Fill, 1, |reader| {
             if source.definition.kind == SourceKind::Index {
                 let label = reader.visit_index(source.id, key, after, through, take).ok()?;
@@ -75,24 +73,6 @@ impl Lookups {
         if haul.hashes().len() > 1 {
             self.mirrors.note_demand(source.id, keys as u64);
         }
-    }
-
-    /// See [`Shards::lookup_at_once`](super::Shards::lookup_at_once).
-    pub fn lookup_at_once(
-        &self,
-        source: &Source,
-        epoch: Epoch,
-        ranges: &[KeyRange],
-    ) -> Option<Vec<Window>> {
-        let Fetcher { cluster, service, .. } = &*self.fetcher;
-        let membership = cluster.membership();
-        let home = |range: &KeyRange| membership.shard_of(key::shard_hash_encoded(&range.key));
-        // Or its first poll would send calls that nobody waits for.
-        let is_here = match is_on_every_shard(&source.definition) {
-            true => membership.shards().all(|shard| service.has_replica(shard.id)),
-            false => ranges.iter().all(|range| service.has_replica(home(range))),
-        };
-        is_here.then(|| self.lookup(source, epoch, ranges, ReadClass::Fill).now_or_never())??.ok()
     }
 }
 

@@ -5,6 +5,7 @@ mod bank;
 mod crushes;
 mod faults;
 mod large_writes;
+mod loans;
 mod lock_faults;
 mod locks;
 mod overload;

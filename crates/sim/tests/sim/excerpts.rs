@@ -14,6 +14,7 @@ use crate::pools::MS;
 use crate::stage::Stage;
 
 const LOANS: &str = "tributary_excerpt_lookups_total";
+const WAITS: &str = "tributary_statement_seconds";
 /// One reads a table, and the other an index.
 const QUERIES: [&str; 2] = [
     "SELECT v.voter, u.name FROM votes v LEFT JOIN users u ON u.id = v.voter
@@ -136,4 +137,72 @@ async fn a_busy_node_asks_the_owner_of_a_key_whose_shard_is_gone() {
     sleep(5000 * MS).await;
     assert_eq!(refusals(0, 0..90).await, 0);
     assert!(refusals(0, 200..290).await > 0);
+}
+
+/// Small enough that their changes ride in the frames. They enter windows, leave them, move within them, and miss them.
+async fn change_a_little(stage: &Stage, round: i64) {
+    let (key, id) = (round % 20, round * 7 % 200 + 1);
+    for change in [
+        format!("INSERT INTO votes VALUES ({key}, -{round}), ({key}, 100 + {round})"),
+        format!("UPDATE threads SET score = score + 200 WHERE id = {id}"),
+        format!("INSERT INTO threads VALUES (1000 + {round}, {key}, 150 + {round})"),
+    ] {
+        stage.on(1, &change).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_excerpt_takes_small_changes_without_a_call() {
+    let story = async |bug| {
+        let stage = stage(4 << 20, bug).await;
+        for round in 1..=40 {
+            change_a_little(&stage, round).await;
+        }
+        // So that none of those can be rolled any more.
+        for voter in 10..400 {
+            stage.run(&format!("INSERT INTO votes VALUES (500, {voter})")).await;
+        }
+        let waits = || stage.fleet.node(0).unwrap().host.metrics().total(WAITS);
+        let before = waits();
+        read(&stage, 0..20).await;
+        assert_eq!(waits(), before, "some reads had to wait");
+        wrong(&stage).await
+    };
+    assert_needs(Bug::ExcerptNeverEnds, story).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_excerpt_that_loses_rows_or_goes_unread_is_fetched_again() {
+    let stage = stage(4 << 20, None).await;
+    for voter in 1..=5 {
+        stage.on(1, &format!("DELETE FROM votes WHERE thread = 3 AND voter = {voter}")).await;
+        let best = "SELECT id FROM threads WHERE author = 3 ORDER BY score DESC LIMIT 2";
+        stage.on(1, &format!("DELETE FROM threads WHERE id IN ({best})")).await;
+        assert_eq!(wrong(&stage).await, 0);
+    }
+    for round in 1..=40 {
+        change_a_little(&stage, 20 * round).await;
+    }
+    assert_eq!(wrong(&stage).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_is_filled_on_the_spot_from_mirrors_and_excerpts_that_have_moved_on() {
+    let stage = stage(4 << 20, None).await;
+    let (mut snapshot, mut expected) = (stage.session(0).await.unwrap(), Vec::new());
+    let reads = || (0..20).flat_map(|key| QUERIES.map(|query| (query, [Value::Int(key)])));
+    snapshot.execute("BEGIN ISOLATION LEVEL REPEATABLE READ", &[]).await.unwrap();
+    for (query, args) in reads() {
+        expected.push(snapshot.execute(query, &args).await.unwrap().rows);
+    }
+    stage.on(1, "UPDATE users SET name = 'al' WHERE id = 1").await;
+    for round in 1..=20 {
+        change_a_little(&stage, round).await;
+    }
+    let waits = || stage.fleet.node(0).unwrap().host.metrics().total(WAITS);
+    let before = waits();
+    for ((query, args), expected) in reads().zip(expected) {
+        assert_eq!(snapshot.execute(query, &args).await.unwrap().rows, expected);
+    }
+    assert_eq!(waits(), before, "some reads took the slow way");
 }

@@ -77,6 +77,8 @@ pub fn calls(stage: &Stage, name: &str) -> u64 {
 async fn a_fill_calls_no_shard_and_only_its_pod() {
     for (memory, has_pods) in [(WHOLE, false), (SLICED, true)] {
         let stage = mirrored(memory).await;
+        // No node has fetched these authors' keys yet.
+        stage.run("INSERT INTO follows SELECT n % 6, n FROM generate_series(470, 499) n").await;
         let before = ["shard.read", "mirror.probe"].map(|name| calls(&stage, name));
         for follower in 0..FOLLOWERS {
             stage.run(&FEED.replace("$1", &follower.to_string())).await;
@@ -190,4 +192,20 @@ async fn a_large_cluster_mirrors_an_index_soon_after_building_it_on_however_many
         (calls(&stage, "seed.share"), stage.total("tributary_mirror_bytes")),
         (seeds, bytes)
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_restarts_is_warm_once_it_has_its_mirrors_again() {
+    let stage = mirrored(WHOLE).await;
+    stage.fleet.cut_power(5);
+    stage.fleet.boot(5);
+    for _ in 0..2000 {
+        sleep(Duration::from_millis(5)).await;
+        if let Some(node) = stage.fleet.node(5).filter(|it| it.shards.is_warm()) {
+            let total = |name| node.host.metrics().total(name);
+            assert_eq!(total("tributary_mirror_missing_blocks"), 0.0);
+            return assert!(total("tributary_mirror_bytes") > 50_000.0);
+        }
+    }
+    panic!("it is never warm");
 }

@@ -73,15 +73,15 @@ fn tag_of(key: &[u8]) -> u8 {
 }
 
 /// Places and rows, in order.
-fn pairs(mut rest: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
+pub fn pairs(mut rest: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> + Clone {
     std::iter::from_fn(move || take(&mut rest).zip(take(&mut rest)))
 }
 
 /// What is kept of one key.
-struct Body<'a> {
+pub struct Body<'a> {
     /// Nothing is known of the entries after this place.
-    boundary: Option<&'a [u8]>,
-    entries: &'a [u8],
+    pub boundary: Option<&'a [u8]>,
+    pub entries: &'a [u8],
 }
 
 impl<'a> Body<'a> {
@@ -89,13 +89,45 @@ impl<'a> Body<'a> {
 
     /// `None` if nothing is.
     #[inline]
-    fn parse(mut entries: &'a [u8]) -> Option<Self> {
+    pub fn parse(mut entries: &'a [u8]) -> Option<Self> {
         let boundary = match take_number(&mut entries)? {
             WHOLE => None,
             UNKNOWN => return None,
             extent => Some(entries.split_off(..extent - BOUNDED)?),
         };
         Some(Self { boundary, entries })
+    }
+
+    pub fn write<'e>(
+        out: &mut Vec<u8>,
+        entries: impl Iterator<Item = (&'e [u8], &'e [u8])>,
+        boundary: Option<&[u8]>,
+    ) {
+        put_number(out, boundary.map_or(WHOLE, |it| BOUNDED + it.len()));
+        out.extend_from_slice(boundary.unwrap_or_default());
+        entries.flat_map(|(place, row)| [place, row]).for_each(|part| put(out, part));
+    }
+
+    /// Fills in the empty `window`, and says whether it could. The window may be short of its limit,
+    /// with a boundary past which nothing is known.
+    pub fn read(&self, range: &KeyRange, window: &mut Window, arena: &mut Arena) -> bool {
+        let (after, through) = (range.after.as_deref(), range.through.as_deref());
+        if range.limit == 0 || self.boundary.is_some_and(|boundary| Some(boundary) <= after) {
+            return false;
+        }
+        let is_wanted = |place: &[u8]| through.is_none_or(|through| place <= through);
+        let entries = pairs(self.entries).skip_while(|(place, _)| Some(*place) <= after);
+        let mut entries = entries.take_while(|(place, _)| is_wanted(place));
+        for (place, row) in entries.by_ref().take(range.limit) {
+            window.entries.push(Entry { place: arena.keep(place), row: arena.keep(row) });
+        }
+        let unknown = self.boundary.filter(|boundary| through.is_none_or(|it| *boundary < it));
+        let is_full = window.entries.len() == range.limit;
+        window.boundary = match is_full && (unknown.is_some() || entries.next().is_some()) {
+            true => window.entries.last().map(|entry| entry.place.clone()),
+            false => unknown.map(Blob::copy),
+        };
+        true
     }
 }
 
@@ -134,15 +166,7 @@ impl Builder {
         let mut body = Vec::with_capacity(bytes.min(MOST_KEY_BYTES) + 32);
         match if kept == entries.len() { Some(boundary) } else { last.map(Some) } {
             None => put_number(&mut body, UNKNOWN),
-            Some(None) => put_number(&mut body, WHOLE),
-            Some(Some(boundary)) => {
-                put_number(&mut body, BOUNDED + boundary.len());
-                body.extend_from_slice(boundary);
-            }
-        }
-        for (place, row) in entries.take(kept) {
-            put(&mut body, place);
-            put(&mut body, row);
+            Some(boundary) => Body::write(&mut body, entries.take(kept), boundary),
         }
         self.add_record(key, &body);
     }
@@ -245,6 +269,16 @@ impl<'a> Parts<'a> {
         (self.is_sound(0..directory) && self.is_sound(start..end)).then_some(end)
     }
 
+    /// The same for whatever [`Self::find`] gave.
+    #[inline]
+    fn vouches_for(&self, key: Option<usize>, unread: usize) -> bool {
+        match key {
+            Some(key) => self.check_record(key, unread).is_some(),
+            // Damage anywhere could have hidden it.
+            None => self.is_sound(0..self.data.len()),
+        }
+    }
+
     /// The row at a place, and where in the data it is.
     #[inline]
     fn sound_row(&self, key: &[u8], place: &[u8]) -> Option<(&'a [u8], Range<usize>)> {
@@ -264,22 +298,32 @@ impl<'a> Parts<'a> {
     }
 }
 
-/// A key's entries, unless none of them is kept.
+/// A key's entries, unless none of them is kept. If it has an `earlier` [body](sound_body), they are that one's.
 #[inline]
-pub fn run<'a>(block: &'a [u8], key: &[u8]) -> Option<Run<'a, impl Fn(usize) -> bool + use<'a>>> {
+pub fn run<'a>(
+    block: &'a [u8],
+    key: &[u8],
+    earlier: Option<&'a [u8]>,
+) -> Option<Run<'a, impl Fn(usize) -> bool + use<'a>>> {
     let parts = Parts::of(block)?;
-    let (at, body) = parts.find(key).unzip();
+    let (at, body) = if earlier.is_some() { (None, earlier) } else { parts.find(key).unzip() };
     let Body { boundary, entries } = Body::parse(body.unwrap_or(Body::EMPTY))?;
-    let is_sound = move |unread| match at {
-        Some(at) => parts.check_record(at, unread).is_some(),
-        // Damage anywhere could have hidden it.
-        None => parts.is_sound(0..parts.data.len()),
-    };
+    let is_checked = earlier.is_some();
+    let is_sound = move |unread| is_checked || parts.vouches_for(at, unread);
     Some(Run { entries, boundary, is_sound })
 }
 
-/// Fills in the empty `window`, and says whether it could. The window may be short of its limit,
-/// with a boundary past which the block knows nothing.
+/// A key's body, or one that says nothing if the block cannot vouch for it.
+#[inline]
+pub fn sound_body<'a>(block: &'a [u8], key: &[u8]) -> &'a [u8] {
+    let sound = Parts::of(block).and_then(|parts| {
+        let (at, body) = parts.find(key).unzip();
+        parts.vouches_for(at, 0).then(|| body.unwrap_or(Body::EMPTY))
+    });
+    sound.unwrap_or(&[UNKNOWN as u8])
+}
+
+/// [`Body::read`], if anything is kept of the key.
 pub fn read(
     block: &[u8],
     range: &KeyRange,
@@ -289,23 +333,7 @@ pub fn read(
     let Some(body) = Parts::checked(block)?.and_then(|it| it.body(&range.key)) else {
         return Ok(false);
     };
-    let (after, through) = (range.after.as_deref(), range.through.as_deref());
-    if range.limit == 0 || body.boundary.is_some_and(|boundary| Some(boundary) <= after) {
-        return Ok(false);
-    }
-    let is_wanted = |place: &[u8]| through.is_none_or(|through| place <= through);
-    let entries = pairs(body.entries).skip_while(|(place, _)| Some(*place) <= after);
-    let mut entries = entries.take_while(|(place, _)| is_wanted(place));
-    for (place, row) in entries.by_ref().take(range.limit) {
-        window.entries.push(Entry { place: arena.keep(place), row: arena.keep(row) });
-    }
-    let unknown = body.boundary.filter(|boundary| through.is_none_or(|it| *boundary < it));
-    let is_full = window.entries.len() == range.limit;
-    window.boundary = match is_full && (unknown.is_some() || entries.next().is_some()) {
-        true => window.entries.last().map(|entry| entry.place.clone()),
-        false => unknown.map(Blob::copy),
-    };
-    Ok(true)
+    Ok(body.read(range, window, arena))
 }
 
 /// Makes a change where the row lies, if that keeps its length, as a count nearly always does. Otherwise, or if
@@ -339,7 +367,7 @@ pub fn overwrite(
 }
 
 /// A row of a key that is being changed.
-enum Row<'a> {
+pub enum Row<'a> {
     Held(&'a [u8]),
     New(Bytes),
 }
@@ -353,19 +381,18 @@ impl AsRef<[u8]> for Row<'_> {
     }
 }
 
-/// The block with changes to one key. A change says which row it replaces, so a block that has
-/// missed an earlier one is found out.
-pub fn apply(
-    block: &[u8],
+/// Places and rows, in order.
+type Changed<'a> = SmallVec<[(&'a [u8], Row<'a>); 8]>;
+
+/// A body's entries after some changes. A change says which row it replaces, so entries that have missed an
+/// earlier one are found out.
+pub fn changed<'a>(
+    entries: &'a [u8],
     definition: &Definition,
-    key: &[u8],
-    changes: &[Change],
-) -> Result<Option<Block>, Corrupt> {
-    let Some(parts) = Parts::checked(block)? else { return Ok(None) };
-    let Some(Body { boundary, entries }) = parts.body(key) else { return Ok(None) };
-    let mut entries: SmallVec<[_; 8]> =
-        pairs(entries).map(|(place, row)| (place, Row::Held(row))).collect();
-    for change in changes.iter().filter(|it| boundary.is_none_or(|last| *it.place <= *last)) {
+    changes: impl IntoIterator<Item = &'a Change>,
+) -> Result<Changed<'a>, Corrupt> {
+    let mut entries: Changed = pairs(entries).map(|(place, row)| (place, Row::Held(row))).collect();
+    for change in changes {
         let found = entries.binary_search_by(|(place, _)| (**place).cmp(&change.place));
         let held = found.ok().map(|at| entries[at].1.as_ref());
         if held != change.old.as_deref() && definition.tally.is_none() {
@@ -378,6 +405,20 @@ pub fn apply(
             (Err(_), None) => {}
         }
     }
+    Ok(entries)
+}
+
+/// The block with changes to one key.
+pub fn apply(
+    block: &[u8],
+    definition: &Definition,
+    key: &[u8],
+    changes: &[Change],
+) -> Result<Option<Block>, Corrupt> {
+    let Some(parts) = Parts::checked(block)? else { return Ok(None) };
+    let Some(Body { boundary, entries }) = parts.body(key) else { return Ok(None) };
+    let within = changes.iter().filter(|it| boundary.is_none_or(|last| *it.place <= *last));
+    let entries = changed(entries, definition, within)?;
     let mut builder =
         Builder { records: Vec::with_capacity(block.len() + 128), ..Builder::default() };
     // The key that changed is likely to be read and to change again, so it goes first.
@@ -501,7 +542,7 @@ mod tests {
             .for_each(|key| builder.add(&[key], &Window { entries: entries(key), boundary: None }));
         let block = builder.finish();
         let is_visited = |block: &[u8], key: u8| {
-            let Some(run) = run(block, &[key]) else { return false };
+            let Some(run) = run(block, &[key], None) else { return false };
             let entry = |(place, row)| Entry { place: Blob::copy(place), row: Blob::copy(row) };
             let shown: tributary_schema::Entries = pairs(run.entries).map(entry).collect();
             let is_sound = run.boundary.is_none() && (run.is_sound)(0);

@@ -12,6 +12,7 @@ use tributary_epoch::{Body, Epoch};
 use tributary_schema::{Definition, Window};
 
 use super::block::{self, Block, Corrupt};
+use super::past::Past;
 use super::plan::Layout;
 use crate::machine::Arena;
 use crate::{KeyChanges, KeyRange};
@@ -27,6 +28,7 @@ pub struct Copy {
     first: usize,
     blocks: Vec<Option<Block>>,
     pub label: Label,
+    pub past: Past,
     size: Size,
     /// How many blocks are empty for want of room.
     overgrown: usize,
@@ -75,6 +77,7 @@ pub struct Edit<'a> {
     pub hash: u32,
     /// The span's position among all those of the news.
     pub span: usize,
+    pub epoch: Epoch,
     pub changes: Changes<'a>,
 }
 
@@ -101,11 +104,12 @@ impl Copy {
     pub fn new(layout: Layout, numbers: Range<usize>, label: Epoch) -> Self {
         let blocks = vec![None; numbers.len()];
         let size = Size { bytes: size_of_val(&blocks[..]), missing: blocks.len() };
-        Self { layout, first: numbers.start, blocks, label: label.into(), size, overgrown: 0 }
+        let (label, past) = (label.into(), Past::new(label));
+        Self { layout, first: numbers.start, blocks, label, past, size, overgrown: 0 }
     }
 
     pub fn size(&self) -> Size {
-        self.size
+        Size { bytes: self.size.bytes + self.past.bytes(), ..self.size }
     }
 
     pub fn numbers(&self) -> Range<usize> {
@@ -180,11 +184,17 @@ impl Copy {
     pub fn edit(&mut self, definition: &Definition, edits: &[Edit], most_bytes: usize) -> u64 {
         self.prefetch(edits.iter().map(|edit| edit.hash));
         let (mut scratch, mut corrupt) = (Vec::new(), 0);
-        for Edit { hash, changes, .. } in edits {
+        for Edit { hash, epoch, changes, .. } in edits {
+            let taken = self.size().bytes;
             let number = self.layout.block_of(*hash);
             let Some(old) = &mut self.blocks[number - self.first] else { continue };
-            let room = most_bytes.saturating_sub(self.size.bytes) + weight(old.len());
-            match changes.apply(old, definition, &mut scratch) {
+            let room = most_bytes.saturating_sub(taken) + weight(old.len());
+            let save = |block: &[u8], key: &[u8]| {
+                if self.past.wants(*epoch) {
+                    self.past.save((*epoch, *hash), key, block::sound_body(block, key));
+                }
+            };
+            match changes.apply(old, definition, &mut scratch, save) {
                 Ok(None) => {}
                 Ok(new) => self.set(number, new.filter(|new| weight(new.len()) <= room)),
                 Err(Corrupt) => {
@@ -209,8 +219,9 @@ impl Copy {
         *held = block;
     }
 
-    /// Takes over the blocks that a seed has.
+    /// Takes over the blocks that a seed has, of whose past it knows nothing.
     pub fn absorb(&mut self, seed: Copy) {
+        self.past.forget_before(self.label.ahead);
         let blocks = seed.numbers().zip(seed.blocks).filter(|(_, block)| block.is_some());
         blocks.for_each(|(number, block)| self.set(number, block));
     }
@@ -224,19 +235,28 @@ impl Copy {
 }
 
 impl Changes<'_> {
-    /// Returns the block that is to replace this one, unless it can stay.
+    /// Returns the block that is to replace this one, unless it can stay. `save` sees it and the key beforehand.
     fn apply(
         &self,
         block: &mut [u8],
         definition: &Definition,
         scratch: &mut Vec<u8>,
+        mut save: impl FnMut(&[u8], &[u8]),
     ) -> Result<Option<Block>, Corrupt> {
-        let mut overwrite = |change| block::overwrite(block, definition, change, scratch);
+        let lone = if let Changes::Riding(body) = self { body.borrow() } else { None };
+        if let Some(change @ (key, _)) = lone {
+            save(block, key);
+            if block::overwrite(block, definition, change, scratch) {
+                return Ok(None);
+            }
+        }
         let KeyChanges { key, changes, .. } = match self {
-            Changes::Riding(body) if body.borrow().is_some_and(&mut overwrite) => return Ok(None),
             Changes::Riding(body) => &body.open(),
             Changes::Pulled(pulled) => &**pulled,
         };
+        if lone.is_none() {
+            save(block, key);
+        }
         block::apply(block, definition, key, changes)
     }
 }

@@ -1,208 +1,432 @@
-//! Excerpts: windows that were fetched from other nodes, each a mirror of one key.
+//! Excerpts: the keys in use of the sources that this node does not have whole.
 //!
-//! A wide source, such as a thread's comments, is too large to mirror, but few of its keys get most of the reads.
-//! With those at hand, a node of a large cluster fills a page as one of three does, without a call. Excerpts are
-//! to other nodes' replicas what the store's cache is to this node's, and take their memory from it.
+//! A wide source, such as a thread's comments, is too large to mirror, and so is any source once the site is large
+//! enough. But few of its keys get most of the reads. So whatever a fill fetches from another node is kept, and takes
+//! the changes that ride in frames. Excerpts are to other nodes' replicas what the store's cache is to this node's.
 //!
-//! No change is applied to an excerpt. A frame that names its key only *ends* it. A lookup then rolls it forward
-//! if that was a moment ago, which spares a hot key's shard, and otherwise fetches it again.
+//! A change that has to be pulled only *ends* an [excerpt](super::excerpt), and so do many that nobody has read it
+//! between. A lookup then rolls it forward if that was a moment ago, which spares a hot key's shard, and otherwise
+//! fetches it again. One that is [held](Hold) is *renewed* so without waiting for a reader.
 //!
-//! Invariant: an excerpt is exact at its label. Unless its source has been in doubt since then, it is also exact
-//! at every epoch before its end, or if it has none, through the last that has been heard.
+//! Invariant: before `heard` passes a frame, each excerpt has taken it or ended, or its source is in doubt.
 
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 
-use parking_lot::RwLock;
+use hashbrown::HashTable;
+use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tokio::sync::Notify;
 use tributary_epoch::{Cluster, Epoch, Frame};
 use tributary_host::Bug;
-use tributary_schema::{Blob, Entry, KeyHash, SourceId, Window, varint};
+use tributary_schema::{Definition, KeyHash, SourceId, Window};
 
-use super::copy::Size;
+use super::excerpt::{Excerpt, Hearing, Taken};
+use super::stretch::Stretch;
 use super::{MOST_ROLLED, Mirrors};
 use crate::client::Fetcher;
-use crate::client::epochs::is_unchanged;
-use crate::{Haul, KeyRange, Run};
+use crate::machine::Arena;
+use crate::{Haul, Hold, KeyRange, Run, Sought};
 
-/// A key is busy if one of this many epochs has changed it.
-const BUSY_EPOCHS: u64 = 8;
-/// They may always take one part in this many of the mirrors' memory, and more only while half of that is free.
-const SURE_SHARE: usize = 16;
 /// Enough that none takes long to grow.
 const STRIPES: usize = 256;
 /// Of one key, such as its first few pages.
-const MOST_RANGES: usize = 4;
+const MOST_STRETCHES: usize = 4;
+/// Two stretches that meet become one up to this size, since a read passes over all that is before its start.
+const MOST_JOINED_BYTES: usize = 16 << 10;
+/// No more than this is ever lent at once.
+const LARGEST_HELD: usize = 1 << 20;
 /// A longer roster puts its whole source in doubt, since hearing a frame must not take long.
 const LONGEST_ROSTER: usize = 4096;
-
-struct Excerpt {
-    source: SourceId,
-    /// Its limit says nothing.
-    range: KeyRange,
-    boundary: Option<Blob>,
-    /// Each one's place and row, after their lengths.
-    entries: Box<[u8]>,
-    label: Epoch,
-    /// The first later epoch that may have changed its key.
-    end: Option<Epoch>,
-}
-
-impl Excerpt {
-    /// It copies everything, or it would keep alive the buffers that the rows arrived in.
-    fn new(source: SourceId, range: &KeyRange, label: Epoch, window: &Window) -> Self {
-        let parts = window.entries.iter().flat_map(|it| [&it.place, &it.row]);
-        let mut entries = Vec::with_capacity(parts.clone().map(|it| it.len() + 2).sum());
-        parts.for_each(|part| varint::put(&mut entries, part));
-        let copy = |place: &Option<Blob>| place.as_deref().map(Blob::copy);
-        let (after, through) = (copy(&range.after), copy(&range.through));
-        let range = KeyRange { key: Blob::copy(&range.key), after, through, limit: range.limit };
-        let (boundary, entries) = (copy(&window.boundary), entries.into());
-        Self { source, range, boundary, entries, label, end: None }
-    }
-
-    fn is_of(&self, source: SourceId, KeyRange { key, after, through, .. }: &KeyRange) -> bool {
-        let own = &self.range;
-        (self.source, &own.key, &own.after, &own.through) == (source, key, after, through)
-    }
-
-    /// Whether it goes as far as another window of its range, at an epoch where both are exact.
-    fn covers(&self, other: &Window) -> bool {
-        self.boundary.is_none() || other.boundary.is_some() && other.boundary <= self.boundary
-    }
-
-    fn entries(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
-        let mut rest = &self.entries[..];
-        std::iter::from_fn(move || Some((varint::take(&mut rest)?, varint::take(&mut rest)?)))
-    }
-
-    /// With its place in a table that is half full, and what the allocator adds.
-    fn size(&self) -> usize {
-        let KeyRange { key, after, through, .. } = &self.range;
-        let blobs = after.iter().chain(through).chain(&self.boundary).chain([key]);
-        let bytes = self.entries.len() + blobs.map(|it| it.len()).sum::<usize>();
-        2 * size_of::<(KeyHash, OfKey)>() + bytes + bytes / 8
-    }
-}
-
-/// The excerpts of the keys with one hash, oldest first.
-#[derive(Default)]
-struct OfKey {
-    excerpts: SmallVec<[Excerpt; 1]>,
-    /// Since it last came to the front of the queue.
-    was_used: AtomicBool,
-}
+/// A new excerpt that has missed more changes than these is not brought up to date.
+const MOST_MISSED: usize = 16;
+/// Eviction looks at so many places of one stripe before it goes on to the next.
+const EVICTION_STEP: usize = 8;
 
 #[derive(Default)]
 struct Stripe {
-    keys: FxHashMap<KeyHash, OfKey>,
-    /// Each of those once, in the order in which they are considered for eviction.
-    queue: VecDeque<KeyHash>,
+    table: HashTable<Excerpt>,
+    /// The place that eviction looks at next.
+    hand: usize,
+}
+
+/// Keys with the same first value have the same upper half.
+#[inline]
+fn mixed(hash: KeyHash) -> u64 {
+    hash.0.wrapping_mul(0x9e37_79b9_7f4a_7c15)
 }
 
 impl Stripe {
-    fn find(&self, hash: KeyHash, source: SourceId, range: &KeyRange) -> Option<&Excerpt> {
-        let OfKey { excerpts, was_used } = self.keys.get(&hash)?;
-        was_used.store(true, Relaxed);
-        excerpts.iter().find(|it| it.is_of(source, range))
+    #[inline]
+    fn of(&mut self, source: SourceId, hash: KeyHash) -> impl Iterator<Item = &mut Excerpt> {
+        self.table
+            .iter_hash_mut(mixed(hash))
+            .filter(move |it| (it.hash, it.source) == (hash, source))
     }
 
-    /// Returns the size of the one that it has replaced.
-    fn insert(&mut self, hash: KeyHash, new: Excerpt) -> usize {
-        let excerpts = &mut self.keys.entry(hash).or_default().excerpts;
-        if excerpts.is_empty() {
-            self.queue.push_back(hash);
-        }
-        let same = excerpts.iter().position(|it| it.is_of(new.source, &new.range));
-        let old = same.or((excerpts.len() == MOST_RANGES).then_some(0));
-        let freed = old.map_or(0, |at| excerpts.remove(at).size());
-        excerpts.push(new);
-        freed
+    /// The one that starts last, of those that have the first entries of what is sought.
+    #[inline]
+    fn find(&mut self, source: SourceId, sought: &Sought) -> Option<&mut Excerpt> {
+        let suits = |it: &&mut Excerpt| {
+            let parts = it.parts();
+            parts.key == sought.key && parts.starts(sought.after)
+        };
+        self.of(source, sought.hash)
+            .filter(suits)
+            .max_by(|a, b| a.parts().after.cmp(&b.parts().after))
     }
 
-    /// Drops the next key and returns its size, unless it has been used in the last round.
-    fn evict(&mut self) -> Option<usize> {
-        let hash = self.queue.pop_front()?;
-        if self.keys[&hash].was_used.swap(false, Relaxed) {
-            self.queue.push_back(hash);
-            return None;
+    /// The one that has to give way to a `new` one: that with the same start, or else the least used of too many.
+    fn rival(&mut self, new: &Excerpt) -> Option<&mut Excerpt> {
+        let parts = new.parts();
+        let of_key = self.of(new.source, new.hash).filter(|it| it.parts().key == parts.key);
+        let of_key: SmallVec<[_; MOST_STRETCHES]> = of_key.collect();
+        let is_full = of_key.len() >= MOST_STRETCHES;
+        let rivals = of_key.into_iter().filter(|it| is_full || it.parts().after == parts.after);
+        rivals.min_by_key(|it| (it.parts().after != parts.after, it.is_held(), it.uses))
+    }
+
+    /// Moves the hand on by one place, and drops what is there if it has gone unused. Returns its size.
+    fn evict(&mut self) -> usize {
+        self.hand = (self.hand + 1) % self.table.num_buckets().max(1);
+        let Ok(mut entry) = self.table.get_bucket_entry(self.hand) else { return 0 };
+        let excerpt = entry.get_mut();
+        if excerpt.uses > 0 || excerpt.is_held() {
+            excerpt.uses = excerpt.uses.saturating_sub(1);
+            return 0;
         }
-        Some(self.keys.remove(&hash)?.excerpts.iter().map(Excerpt::size).sum())
+        let size = entry.remove().0.size();
+        if self.table.len() * 4 < self.table.capacity() {
+            self.table.shrink_to_fit(|it| mixed(it.hash));
+        }
+        size
     }
 }
 
 pub struct Excerpts {
-    stripes: Box<[RwLock<Stripe>]>,
-    /// Each source that may have some, and the last epoch that left it in doubt which of its keys had changed.
+    stripes: Box<[Mutex<Stripe>]>,
+    /// Each source that may have some, and its [doubt](Hearing::doubt).
     doubts: RwLock<FxHashMap<SourceId, Epoch>>,
     heard: AtomicU64,
+    /// Those that have an earlier version, each with the epoch that replaced it, in about that order.
+    changed: Mutex<VecDeque<(Epoch, SourceId, KeyHash)>>,
+    to_renew: Mutex<Vec<(SourceId, KeyRange)>>,
+    has_renewals: Notify,
     bytes: AtomicUsize,
-    /// Counts the evictions, which go round the stripes.
-    hand: AtomicUsize,
+    held_bytes: Arc<AtomicUsize>,
+    /// The most bytes of one stretch that nobody holds.
+    largest: usize,
+    /// Counts the steps of eviction, which go round the stripes.
+    steps: AtomicUsize,
     are_wanted: Notify,
 }
 
-impl Default for Excerpts {
-    fn default() -> Self {
-        let stripes = (0..STRIPES).map(|_| RwLock::default()).collect();
-        let (doubts, heard, bytes, hand, are_wanted) = Default::default();
-        Self { stripes, doubts, heard, bytes, hand, are_wanted }
-    }
+/// What an excerpt has of a range.
+pub struct Recalled {
+    pub window: Window,
+    /// The epoch at which that is exact.
+    pub label: Epoch,
+    /// Otherwise the window is worth keeping in its place, once it has been rolled.
+    pub is_current: bool,
 }
 
 impl Excerpts {
-    fn stripe(&self, hash: KeyHash) -> &RwLock<Stripe> {
-        &self.stripes[hash.0 as usize % STRIPES]
+    pub fn new(largest: usize) -> Self {
+        let stripes = (0..STRIPES).map(|_| Mutex::default()).collect();
+        let (doubts, heard, changed, to_renew, has_renewals) = Default::default();
+        let (bytes, held_bytes, steps, are_wanted) = Default::default();
+        Self {
+            stripes,
+            doubts,
+            heard,
+            changed,
+            to_renew,
+            has_renewals,
+            bytes,
+            held_bytes,
+            largest,
+            steps,
+            are_wanted,
+        }
     }
 
-    /// Shows `reader` the excerpt of a range, with the epochs at which it is known to be exact.
-    fn read<T>(
-        &self,
-        cluster: &Cluster,
-        (source, range): (SourceId, &KeyRange),
-        reader: impl FnOnce(&Excerpt, RangeInclusive<Epoch>) -> T,
-    ) -> Option<T> {
+    /// What they take, less what holders pay for.
+    pub fn bytes(&self) -> usize {
+        self.bytes.load(Relaxed).saturating_sub(self.held_bytes.load(Relaxed))
+    }
+
+    #[inline]
+    fn stripe(&self, hash: KeyHash) -> &Mutex<Stripe> {
+        &self.stripes[(hash.0 >> 24) as usize % STRIPES]
+    }
+
+    /// `None` if the source has no excerpts. Any that is read afterwards can be trusted this far.
+    fn hearing(&self, cluster: &Cluster, source: SourceId) -> Option<Hearing> {
         if self.bytes.load(Relaxed) == 0 {
             return None;
         }
         // It rises only after its frame has left every end and doubt, so it is read before them.
-        let (heard, hash) = (Epoch(self.heard.load(Acquire)), KeyHash::of(source, &range.key));
-        // The frames after a source was dropped are silent about it, whatever changed.
-        let doubt = cluster.schema().epoch.max(*self.doubts.read().get(&source)?);
-        let stripe = self.stripe(hash).read();
-        let excerpt = stripe.find(hash, source, range)?;
-        let last = excerpt.end.map_or(heard, |end| heard.min(Epoch(end.0 - 1)));
-        let last = if doubt > excerpt.label { excerpt.label } else { last.max(excerpt.label) };
-        Some(reader(excerpt, excerpt.label..=last))
+        let heard = Epoch(self.heard.load(Acquire));
+        let doubt = *self.doubts.read().get(&source)?;
+        // The frames after a source was dropped are silent about it. The schema is at least as new as the newest.
+        cluster.schema().sources.contains_key(&source).then_some(Hearing { heard, doubt })
     }
 
-    fn hear(&self, Frame { digest, epoch, .. }: &Frame) {
-        let sources = Vec::from_iter(self.doubts.read().keys().copied());
-        for source in sources {
-            digest.column(source).iter().for_each(|notice| self.end(notice.hash, *epoch));
-            for sweep in digest.sweeps_of(source) {
-                match sweep.roster.as_ref().filter(|it| it.hashes().len() <= LONGEST_ROSTER) {
-                    Some(roster) => roster.hashes().iter().for_each(|it| self.end(*it, *epoch)),
-                    None => _ = self.doubts.write().insert(source, *epoch),
+    /// Lends a haul the keys that are exact here at `epoch`, and have all that it wants. Returns how many.
+    pub fn lend(
+        &self,
+        cluster: &Cluster,
+        (source, epoch): (SourceId, Epoch),
+        haul: &mut Haul,
+    ) -> usize {
+        let is_known = epoch <= cluster.newest();
+        let Some(hearing) = self.hearing(cluster, source).filter(|_| is_known) else { return 0 };
+        let mut holds = haul.holds.take();
+        let mut find = |sought: Sought| {
+            let mut stripe = self.stripe(sought.hash).lock();
+            let excerpt = stripe.find(source, &sought)?;
+            excerpt.note_use();
+            holds
+                .iter_mut()
+                .for_each(|holds: &mut Vec<Hold>| holds.push(excerpt.hold(&self.held_bytes)));
+            exact(cluster, excerpt, epoch, hearing).cloned()
+        };
+        let found: SmallVec<[_; 8]> = haul.lacking().map(|(_, sought)| find(sought)).collect();
+        haul.holds = holds;
+        let mut found = found.iter();
+        haul.borrow(|_| {
+            let body = found.next()?.as_ref()?.parts().body;
+            Some(Run { entries: body.entries, boundary: body.boundary, is_sound: |_| true })
+        })
+    }
+
+    /// The first entries of a range, if they are here as of an epoch that is near enough to roll from.
+    pub fn recall(
+        &self,
+        cluster: &Cluster,
+        (source, epoch): (SourceId, Epoch),
+        range: &KeyRange,
+    ) -> Option<Recalled> {
+        let (hearing, sought) = (self.hearing(cluster, source)?, Sought::of(source, range));
+        let mut stripe = self.stripe(sought.hash).lock();
+        let excerpt = stripe.find(source, &sought)?;
+        excerpt.note_use();
+        let (stretch, label) = excerpt.nearest(epoch, hearing);
+        let (stretch, is_current) = (stretch.clone(), excerpt.is_current(hearing.doubt));
+        drop(stripe);
+        if label.0.abs_diff(epoch.0) > MOST_ROLLED || label < cluster.oldest() {
+            return None;
+        }
+        // Rolling may take entries away.
+        let limit = if label == epoch { range.limit } else { range.limit.saturating_mul(2) };
+        let (range, mut window) = (KeyRange { limit, ..range.clone() }, Window::default());
+        let is_read = stretch.parts().body.read(&range, &mut window, &mut Arena::default());
+        is_read.then_some(Recalled { window, label, is_current })
+    }
+
+    /// Keeps a window that is exact at `label`, and gives a hold on it if it `is_held`. Otherwise it is kept only if it
+    /// is small. The caller then [makes room](Mirrors::fit_excerpts).
+    pub fn keep(
+        &self,
+        cluster: &Cluster,
+        (source, definition): (SourceId, &Definition),
+        (range, is_held): (&KeyRange, bool),
+        (label, window): (Epoch, &Window),
+    ) -> Option<Hold> {
+        let (stretch, sought) = (Stretch::of(range, window), Sought::of(source, range));
+        if stretch.len() > self.largest(is_held) || range.limit == 0 {
+            return None;
+        }
+        if !self.doubts.read().contains_key(&source) {
+            let mut doubts = self.doubts.write();
+            if doubts.is_empty() {
+                // Every excerpt catches up with these frames by itself.
+                self.heard.store(cluster.newest().0, Release);
+                self.are_wanted.notify_one();
+            }
+            doubts.entry(source).or_default();
+        }
+        let hearing = self.hearing(cluster, source);
+        let mut stripe = self.stripe(sought.hash).lock();
+        let known =
+            stripe.of(source, sought.hash).filter_map(|it| exact(cluster, it, label, hearing?));
+        if let Some((stretch, wanted)) = join(known, (stretch, range.limit), self.largest(is_held))
+        {
+            let mut new = Excerpt::new((source, sought.hash), (label, stretch), wanted);
+            self.catch_up(cluster, &mut new, definition);
+            self.insert(&mut stripe, new, hearing.map_or(Epoch(0), |it| it.doubt));
+        }
+        let kept = is_held.then(|| stripe.find(source, &sought))??;
+        if !kept.is_held() && !kept.is_current(Epoch(0)) {
+            self.renew(kept);
+        }
+        Some(kept.hold(&self.held_bytes))
+    }
+
+    fn largest(&self, is_held: bool) -> usize {
+        if is_held { LARGEST_HELD.max(self.largest) } else { self.largest }
+    }
+
+    /// Its stripe is locked. So a frame that is not here yet will find it, and the others may have been heard.
+    fn catch_up(&self, cluster: &Cluster, new: &mut Excerpt, definition: &Definition) {
+        match cluster.touches(new.source, new.hash, new.since(), cluster.newest()) {
+            Ok(missed) if missed.len() <= MOST_MISSED => {
+                _ = missed.iter().find(|it| self.give(new, it, definition) == Taken::End);
+            }
+            _ => _ = new.end_at(new.since().next()),
+        }
+        new.forget_before(cluster.floor());
+    }
+
+    fn insert(&self, stripe: &mut Stripe, mut new: Excerpt, doubt: Epoch) {
+        let Some(old) = stripe.rival(&new) else {
+            self.bytes.fetch_add(new.size(), Relaxed);
+            stripe.table.insert_unique(mixed(new.hash), new, |it| mixed(it.hash));
+            return;
+        };
+        let is_same = old.parts().after == new.parts().after;
+        if !new.is_current(doubt) && (old.is_current(doubt) || old.since() > new.since()) {
+            return;
+        }
+        if is_same {
+            new.inherit(old);
+        }
+        if new.is_held() && !new.is_current(Epoch(0)) {
+            self.renew(&new);
+        }
+        self.resizing(old, |old| *old = new);
+    }
+
+    /// Its stripe is locked, or an eviction could take the count below zero.
+    fn resizing<T>(&self, excerpt: &mut Excerpt, change: impl FnOnce(&mut Excerpt) -> T) -> T {
+        let before = excerpt.size();
+        let outcome = change(excerpt);
+        self.bytes.fetch_add(excerpt.size().wrapping_sub(before), Relaxed);
+        outcome
+    }
+
+    fn give(&self, excerpt: &mut Excerpt, frame: &Frame, definition: &Definition) -> Taken {
+        let taken = excerpt.take(frame, definition, self.largest(excerpt.is_held()));
+        if matches!(taken, Taken::Changes | Taken::Losses) {
+            self.changed.lock().push_back((frame.epoch, excerpt.source, excerpt.hash));
+        }
+        taken
+    }
+
+    fn renew(&self, excerpt: &Excerpt) {
+        self.to_renew.lock().push((excerpt.source, excerpt.range()));
+        self.has_renewals.notify_one();
+    }
+
+    /// Waits until some that are held have ended or run short. Looking them up renews them.
+    pub async fn renewals(&self) -> Vec<(SourceId, KeyRange)> {
+        self.has_renewals.notified().await;
+        std::mem::take(&mut *self.to_renew.lock())
+    }
+
+    fn hear(&self, cluster: &Cluster, frame: &Frame) {
+        let (schema, floor) = (cluster.schema().clone(), cluster.floor());
+        let hear_key = |source, hash, doubt| {
+            let definition = schema.catalog.sources.get(&source).map(|it| &it.definition);
+            let mut stripe = self.stripe(hash).lock();
+            for excerpt in stripe.of(source, hash).filter(|it| it.is_current(doubt)) {
+                let taken = self.resizing(excerpt, |excerpt| {
+                    let taken = match definition {
+                        Some(definition) => self.give(excerpt, frame, definition),
+                        None => excerpt.end_at(frame.epoch),
+                    };
+                    excerpt.forget_before(floor);
+                    taken
+                });
+                if matches!(taken, Taken::Losses | Taken::End) && excerpt.is_held() {
+                    self.renew(excerpt);
                 }
+            }
+        };
+        let doubt_of = |source| self.doubts.read().get(&source).copied();
+        for sweep in frame.digest.sweeps() {
+            let Some(doubt) = doubt_of(sweep.source) else { continue };
+            match sweep.roster.as_ref().filter(|it| it.hashes().len() <= LONGEST_ROSTER) {
+                Some(roster) => {
+                    roster.hashes().iter().for_each(|it| hear_key(sweep.source, *it, doubt))
+                }
+                None => _ = self.doubts.write().insert(sweep.source, frame.epoch),
+            }
+        }
+        for column in frame.digest.columns() {
+            let (Some(doubt), mut last) = (doubt_of(column.source), None) else { continue };
+            let hashes =
+                column.iter().map(|it| it.hash).filter(|it| last.replace(*it) != Some(*it));
+            hashes.for_each(|hash| hear_key(column.source, hash, doubt));
+        }
+        self.forget_before(floor);
+    }
+
+    fn forget_before(&self, floor: Epoch) {
+        let next = || self.changed.lock().pop_front_if(|(epoch, ..)| *epoch <= floor);
+        while let Some((_, source, hash)) = next() {
+            for excerpt in self.stripe(hash).lock().of(source, hash) {
+                self.resizing(excerpt, |it| it.forget_before(floor));
             }
         }
     }
 
-    fn end(&self, hash: KeyHash, epoch: Epoch) {
-        let mut stripe = self.stripe(hash).write();
-        let excerpts = stripe.keys.get_mut(&hash).into_iter().flat_map(|it| &mut it.excerpts);
-        excerpts.filter(|it| it.label < epoch).for_each(|it| _ = it.end.get_or_insert(epoch));
+    /// Evicts towards so many bytes. It looks at only a few keys of each stripe.
+    pub fn fit(&self, most: usize) {
+        for _ in (0..2 * STRIPES).take_while(|_| self.bytes() > most) {
+            let mut stripe = self.stripes[self.steps.fetch_add(1, Relaxed) % STRIPES].lock();
+            let places = EVICTION_STEP.min(stripe.table.num_buckets().div_ceil(4));
+            let freed: usize = (0..places).map(|_| stripe.evict()).sum();
+            self.bytes.fetch_sub(freed, Relaxed);
+        }
     }
 }
 
-fn nearest(exact: RangeInclusive<Epoch>, epoch: Epoch) -> Epoch {
-    epoch.clamp(*exact.start(), *exact.end())
+/// What to keep of a `new` stretch, and how many entries are wanted of it, given those that are `known` at its epoch.
+/// A window that ran short is continued from its boundary, and the two are then one.
+fn join<'a>(
+    known: impl Iterator<Item = &'a Stretch>,
+    (new, wanted): (Stretch, usize),
+    largest: usize,
+) -> Option<(Stretch, usize)> {
+    let next = new.parts();
+    let is_met = |it: &&Stretch| {
+        let parts = it.parts();
+        let is_within = parts.body.boundary.is_none_or(|last| Some(last) >= next.after);
+        parts.key == next.key && parts.after <= next.after && is_within
+    };
+    let Some(first) = known.filter(is_met).max_by_key(|it| it.parts().after) else {
+        return Some((new, wanted));
+    };
+    if first.parts().reaches(&next) {
+        return None;
+    }
+    let most = MOST_JOINED_BYTES.max(first.len() + first.len() / 4).min(largest);
+    if first.parts().after == next.after || first.len() + new.len() > most {
+        return Some((new, wanted));
+    }
+    let joined = first.followed_by(&new);
+    let wanted = joined.parts().count().max(1);
+    Some((joined, wanted))
+}
+
+/// The version that is exact at `epoch`, if one is known to be. The source was there at that epoch.
+#[inline]
+fn exact<'a>(
+    cluster: &Cluster,
+    excerpt: &'a Excerpt,
+    epoch: Epoch,
+    hearing: Hearing,
+) -> Option<&'a Stretch> {
+    let (stretch, label) = excerpt.nearest(epoch, hearing);
+    let is_untouched = || {
+        cluster.is_untouched(excerpt.source, excerpt.hash, label.min(epoch), label.max(epoch))
+            && cluster.schema().sources.contains_key(&excerpt.source)
+    };
+    (label == epoch || is_untouched()).then_some(stretch)
 }
 
 /// Follows the frames, from the first excerpt on. A node that has every shard may never have one.
@@ -213,7 +437,7 @@ pub(super) async fn hear_frames(fetcher: Arc<Fetcher>, mirrors: Arc<Mirrors>) {
         let heard = match cluster.next_frame(Epoch(excerpts.heard.load(Relaxed))).await {
             Ok(frame) if host.has_bug(Bug::ExcerptNeverEnds) => frame.epoch,
             Ok(frame) => {
-                excerpts.hear(&frame);
+                excerpts.hear(cluster, &frame);
                 frame.epoch
             }
             Err(_) => {
@@ -223,98 +447,9 @@ pub(super) async fn hear_frames(fetcher: Arc<Fetcher>, mirrors: Arc<Mirrors>) {
             }
         };
         excerpts.heard.store(heard.0, Release);
+        mirrors.fit_excerpts();
         if heard < cluster.newest() {
             tokio::task::yield_now().await;
-        }
-    }
-}
-
-impl Mirrors {
-    /// Lends a haul the excerpt of its only key, if that is exact and has all that it wants. Returns how many it lent.
-    pub(in crate::client) fn lend_excerpt(
-        &self,
-        cluster: &Cluster,
-        (source, epoch): (SourceId, Epoch),
-        haul: &mut Haul,
-    ) -> usize {
-        let Some(range) = haul.lacking().next().map(|(_, it)| it.to_range()) else { return 0 };
-        let lend = |Excerpt { entries, boundary, .. }: &Excerpt, exact| {
-            let is_exact =
-                is_unchanged(cluster, source, &range.key, (nearest(exact, epoch), epoch));
-            let run = || Run { entries, boundary: boundary.as_deref(), is_sound: |_| true };
-            haul.borrow(|_| is_exact.then(run))
-        };
-        let lent = self.excerpts.read(cluster, (source, &range), lend).unwrap_or(0);
-        self.meters.excerpt_loans.add(lent as u64);
-        lent
-    }
-
-    /// A window of `range` with an epoch at which it is exact, if that is near enough to `epoch` to roll from.
-    pub(in crate::client) fn recall(
-        &self,
-        cluster: &Cluster,
-        source: SourceId,
-        range: &KeyRange,
-        epoch: Epoch,
-    ) -> Option<(Epoch, Window)> {
-        let (label, window) = self.excerpts.read(cluster, (source, range), |excerpt, exact| {
-            let entry = |(place, row)| Entry { place: Blob::copy(place), row: Blob::copy(row) };
-            let (entries, boundary) = (excerpt.entries().map(entry), excerpt.boundary.clone());
-            (nearest(exact, epoch), Window { entries: entries.collect(), boundary })
-        })?;
-        let is_heard = cluster.schema().sources.contains_key(&source);
-        let is_near = label.0.abs_diff(epoch.0) <= MOST_ROLLED && label >= cluster.oldest();
-        (is_heard && is_near).then_some((label, window))
-    }
-
-    /// Keeps a window that is exact at `label`, if it `is_far` or its key is busy.
-    pub(in crate::client) fn remember(
-        &self,
-        cluster: &Cluster,
-        (source, range): (SourceId, &KeyRange),
-        (label, window): (Epoch, &Window),
-        is_far: bool,
-    ) {
-        let (excerpts, hash) = (&self.excerpts, KeyHash::of(source, &range.key));
-        let since = Epoch(label.0.saturating_sub(BUSY_EPOCHS));
-        let is_as_good = |old: &Excerpt, exact: RangeInclusive<Epoch>| {
-            old.label > label || exact.contains(&label) && old.covers(window)
-        };
-        if !is_far && cluster.is_untouched(source, hash, since, label)
-            || excerpts.read(cluster, (source, range), is_as_good) == Some(true)
-        {
-            return;
-        }
-        let mut excerpt = Excerpt::new(source, range, label, window);
-        let size = excerpt.size();
-        if size > self.config.memory / SURE_SHARE / SURE_SHARE {
-            return;
-        }
-        if !excerpts.doubts.read().contains_key(&source) {
-            excerpts.doubts.write().entry(source).or_default();
-            excerpts.are_wanted.notify_one();
-        }
-        // A frame that is not here yet will find both the source and the excerpt. The others may have been heard.
-        let mut stripe = excerpts.stripe(hash).write();
-        if !cluster.is_untouched(source, hash, label, cluster.newest()) {
-            excerpt.end = Some(label.next());
-        }
-        let replaced = stripe.insert(hash, excerpt);
-        // Before anyone can evict it, or the count could fall below zero.
-        excerpts.bytes.fetch_add(size.wrapping_sub(replaced), Relaxed);
-        self.account(Size { bytes: replaced, missing: 0 }, Size { bytes: size, missing: 0 });
-        drop(stripe);
-        self.fit_excerpts();
-    }
-
-    /// Evicts towards their share, which shrinks as mirrors grow. It looks at only a few keys of each stripe.
-    pub(super) fn fit_excerpts(&self) {
-        let (Excerpts { stripes, bytes, hand, .. }, memory) = (&self.excerpts, self.config.memory);
-        let is_over = || bytes.load(Relaxed) > memory / SURE_SHARE && self.room() < memory / 2;
-        for _ in (0..4 * STRIPES).take_while(|_| is_over()) {
-            let freed = stripes[hand.fetch_add(1, Relaxed) % STRIPES].write().evict().unwrap_or(0);
-            bytes.fetch_sub(freed, Relaxed);
-            self.account(Size { bytes: freed, missing: 0 }, Size::default());
         }
     }
 }

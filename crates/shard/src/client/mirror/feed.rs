@@ -27,10 +27,13 @@ use crate::client::epochs::reach;
 const KEYS_AT_ONCE: usize = 32;
 /// One seed takes a thread for well under a millisecond.
 const SEED_BLOCKS: usize = (64 << 10) / BLOCK_BYTES;
-/// Enough to hide the round trips.
-const SEEDS_AT_ONCE: usize = 4;
+/// Enough to hide the round trips, and to keep a replica's disk threads busy. The budget is what paces them.
+const SEEDS_AT_ONCE: usize = 8;
 /// A feeder that is behind lets other tasks run after this many frames.
 const FRAMES_AT_ONCE: u64 = 8;
+/// A large write's past is forgotten once it takes one part in so many of the memory, or these bytes.
+const PAST_SHARE: usize = 32;
+const MOST_PAST_BYTES: usize = 16 << 20;
 
 pub struct Feeder {
     fetcher: Arc<Fetcher>,
@@ -56,8 +59,12 @@ impl Feeder {
     /// Ends when the source is dropped.
     pub async fn run(mut self) -> Option<()> {
         let (fetcher, mirrors) = (self.fetcher.clone(), self.mirrors.clone());
-        let seeder =
-            Seeder::new(fetcher.clone(), mirrors.clone(), self.source.clone(), self.layout);
+        let seeder = Arc::new(Seeder::new(
+            fetcher.clone(),
+            mirrors.clone(),
+            self.source.clone(),
+            self.layout,
+        ));
         let mut seeds = FuturesUnordered::new();
         // Where a pass over the gaps has got to. Between two passes there is a rest.
         let (mut next, mut rested) = (Some(0), Instant::now());
@@ -66,13 +73,14 @@ impl Feeder {
             while let Some(from) = next.filter(|_| seeds.len() < SEEDS_AT_ONCE) {
                 let gap = self.next_gap(from);
                 next = gap.as_ref().map(|gap| gap.end);
-                seeds.extend(gap.map(|gap| seeder.seed(gap)));
+                // In a task of its own, or while this one is busy it would keep its place in the budget's line unused.
+                seeds.extend(gap.map(|gap| fetcher.host.run(seeder.clone().seed(gap))));
                 rested = Instant::now() + mirrors.config.survey_every;
             }
             let (label, has_gaps) = (self.extent().0, self.accounted.missing > 0);
             tokio::select! {
                 biased;
-                Some(seed) = seeds.next() => if let Some(seed) = seed {
+                Some(seed) = seeds.next() => if let Some(seed) = seed.flatten() {
                     self.plant(seed).await?;
                 },
                 () = fetcher.cluster.wait_epoch(label.next()) => self.advance().await?,
@@ -91,7 +99,6 @@ impl Feeder {
     fn account(&mut self) {
         let size = self.copy.read().size();
         self.mirrors.account(std::mem::replace(&mut self.accounted, size), size);
-        self.mirrors.fit_excerpts();
     }
 
     /// Moves the label towards the newest epoch. `None` if the source is gone.
@@ -99,6 +106,7 @@ impl Feeder {
         let (cluster, (label, numbers)) = (&self.fetcher.cluster, self.extent());
         let through = cluster.newest().min(Epoch(label.0 + FRAMES_AT_ONCE));
         self.check_source()?;
+        self.copy.write().past.forget_before(cluster.floor());
         let hashes = self.layout.hashes_of(&numbers);
         let frames: Result<Vec<_>, _> =
             (label.0 + 1..=through.0).map(|it| cluster.frame(Epoch(it))).collect();
@@ -182,6 +190,9 @@ impl Feeder {
 
     fn edit(&self, copy: &mut Copy, edits: &[Edit], most_bytes: usize, reached: Label) {
         self.mirrors.meters.corrupt.add(copy.edit(&self.source.definition, edits, most_bytes));
+        if copy.past.bytes() > MOST_PAST_BYTES.min(self.mirrors.config.memory / PAST_SHARE) {
+            copy.past.forget_before(reached.ahead);
+        }
         copy.label = reached;
     }
 
@@ -196,6 +207,7 @@ impl Feeder {
         }
         let label = self.extent().0;
         self.check_source()?;
+        blocks.past.forget_before(label);
         // There may be hundreds of parts, so each frame is read once for them all.
         let hashes = self.layout.hashes_of(&blocks.numbers());
         let earliest = parts.iter().map(|(_, label)| *label).min().unwrap_or(label);

@@ -1,4 +1,4 @@
-//! Lending a [haul](crate::Haul) the entries that lie in this node's mirror.
+//! Lending a [haul](crate::Haul) the entries that lie in this node's memory: in a mirror, its past, or excerpts.
 //!
 //! Invariant: a key is lent only if it is exact at the epoch as it lies. Whatever would need rolling, a
 //! call or a repair is left to a lookup.
@@ -10,8 +10,24 @@ use super::{Mirrors, block};
 use crate::{Haul, Sought};
 
 impl Mirrors {
-    /// Returns how many keys it has lent. The feeder cannot change the mirror meanwhile.
+    /// Returns how many keys it has lent.
     pub(in crate::client) fn lend(
+        &self,
+        cluster: &Cluster,
+        at: (SourceId, Epoch),
+        haul: &mut Haul,
+    ) -> usize {
+        let mirrored = self.lend_mirror(cluster, at, haul);
+        if haul.is_complete() {
+            return mirrored;
+        }
+        let excerpted = self.excerpts.lend(cluster, at, haul);
+        self.meters.excerpt_loans.add(excerpted as u64);
+        mirrored + excerpted
+    }
+
+    /// The feeder cannot change the mirror meanwhile.
+    fn lend_mirror(
         &self,
         cluster: &Cluster,
         (source, epoch): (SourceId, Epoch),
@@ -34,7 +50,12 @@ impl Mirrors {
             let label = copy.label.of(hash.shard_hash());
             let is_exact = label == epoch
                 || cluster.is_untouched(source, hash, label.min(epoch), label.max(epoch));
-            block::run(copy.block_for(hash.shard_hash()).filter(|_| is_exact)?, key)
+            let earlier = match is_exact {
+                true => None,
+                false if epoch < label => copy.past.body((epoch, hash.shard_hash()), key).ok()?,
+                false => return None,
+            };
+            block::run(copy.block_for(hash.shard_hash())?, key, earlier)
         });
         self.meters.lookups.add(lent as u64);
         lent

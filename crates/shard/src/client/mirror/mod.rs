@@ -1,17 +1,23 @@
-//! Mirrors: copies of sources in memory, so that a fill's many small lookups need not leave the node.
+//! This node's cache of source keys: whole sources where they fit, and otherwise the keys in use.
 //!
 //! A feed looks up some 125 keys: each author's posts, names and counts. Hashing scatters them, so
 //! in a large cluster each would be a call of its own. But such sources are narrow, and every node
-//! hears their changes anyway. So each node keeps a copy, or if that is too large a *slice* of one,
-//! and a *pod* of neighbours has all the slices between them.
+//! hears their changes anyway. So each node keeps a copy, a *mirror*, or if that is too large a *slice* of one,
+//! and a *pod* of neighbours has all the slices between them. Any other key that a fill fetches is kept
+//! as an *excerpt*, in the memory that the mirrors leave.
 //!
 //! ```text
 //!  lookups ──(demand)──> survey ──> plan: which sources, in how many slices
-//!     │                               │
-//!   probe ──> copy <── feed <── frames│     pod: who has which slice
-//!     │         ^── seed <── another mirror, or the shards
-//!     └──> the shards, for whatever a mirror does not have
+//!     │                                      │
+//!     ├──> copy, past <── feed <── frames    pod: who has which slice
+//!     │      ^── seed <── another mirror, or the shards
+//!     ├──> excerpts <── frames
+//!     │      ^── kept
+//!     └──> the pod, or else the shards
 //! ```
+//!
+//! Both kinds follow the newest frame, and keep a changed key's earlier rows until the floor has passed the change.
+//! So a fill [borrows](loan) a key where it lies, at any epoch that it may read at.
 //!
 //! Invariant: every key of a mirror is exact at the epoch that its *label* gives, or its block is not there. A lookup
 //! rolls from that epoch to its own, as it does for an index. Nobody waits for a mirror, and it has
@@ -19,36 +25,46 @@
 
 mod block;
 mod copy;
+mod excerpt;
 mod excerpts;
 mod feed;
 mod loan;
 mod news;
+mod past;
 mod plan;
 mod pod;
 mod probe;
 mod seed;
+mod stretch;
 mod survey;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
-use tributary_host::{Counter, Gauge, Metrics};
+use tributary_host::{Counter, Gauge};
 use tributary_schema::SourceId;
 use tributary_store::Store;
 
 use self::copy::Copy;
+pub use self::excerpt::Hold;
+use self::excerpts::Excerpts;
 use self::plan::Layout;
 use self::pod::Pod;
 pub(super) use self::probe::{Probed, Prober};
 use super::Fetcher;
+use crate::service::Service;
 
 /// A mirror that is further from the epoch than this would cost more to roll than it saves.
 const MOST_ROLLED: u64 = 256;
+/// Excerpts may always take one part in this many of the memory, whatever mirrors want.
+const SURE_SHARE: usize = 16;
+/// One part in so many is left for mirrors to grow into, and no excerpt is larger.
+const SPARE_SHARE: usize = 64;
 
 /// How much a node may mirror, and how soon it adapts.
 #[derive(Clone, Copy, Debug)]
@@ -84,8 +100,11 @@ pub(super) struct Mirrors {
     /// Keys that were looked up together with others, here or further down the survey's tree, and
     /// have yet to be reported.
     demand: RwLock<FxHashMap<SourceId, AtomicU64>>,
-    excerpts: excerpts::Excerpts,
+    pub excerpts: Excerpts,
+    /// Of the mirrors alone.
     bytes: AtomicUsize,
+    is_warm: AtomicBool,
+    service: Arc<Service>,
     /// It gives up as much of its cache as the mirrors take.
     store: Arc<dyn Store>,
     meters: Meters,
@@ -102,7 +121,7 @@ struct Meters {
 impl Mirrors {
     /// Also starts keeping them, and answering other nodes from them.
     pub fn start(config: MirrorConfig, store: Arc<dyn Store>, fetcher: &Arc<Fetcher>) -> Arc<Self> {
-        let mirrors = Arc::new(Self::new(config, store, fetcher.host.metrics()));
+        let mirrors = Arc::new(Self::new(config, store, fetcher));
         probe::answer_probes(fetcher.clone(), mirrors.clone());
         seed::answer_seeders(&fetcher.host, mirrors.clone());
         survey::start_surveys(fetcher.clone(), mirrors.clone());
@@ -110,7 +129,8 @@ impl Mirrors {
         mirrors
     }
 
-    fn new(config: MirrorConfig, store: Arc<dyn Store>, metrics: &Metrics) -> Self {
+    fn new(config: MirrorConfig, store: Arc<dyn Store>, fetcher: &Fetcher) -> Self {
+        let metrics = fetcher.host.metrics();
         let meters = Meters {
             bytes: metrics.gauge("tributary_mirror_bytes", "Storage cache held by mirrors."),
             missing: metrics
@@ -126,12 +146,24 @@ impl Mirrors {
                 "Blocks of mirrors that were found to be wrong, and thrown away.",
             ),
         };
-        let (held, demand, excerpts, bytes) = Default::default();
-        Self { config, held, demand, excerpts, bytes, store, meters }
+        let (held, demand, bytes, is_warm) = Default::default();
+        let (excerpts, service) =
+            (Excerpts::new(config.memory / SPARE_SHARE), fetcher.service.clone());
+        Self { config, held, demand, excerpts, bytes, is_warm, service, store, meters }
     }
 
     pub fn of(&self, source: SourceId) -> Option<Arc<Mirror>> {
         self.held.load().get(&source).cloned()
+    }
+
+    /// See [`Shards::is_warm`](super::Shards::is_warm).
+    pub fn is_warm(&self, fetcher: &Fetcher) -> bool {
+        let needs_none =
+            || fetcher.cluster.catalog().caches.is_empty() || fetcher.cover().calls_for(1) == 0.0;
+        if !self.is_warm.load(Relaxed) && needs_none() {
+            self.is_warm.store(true, Relaxed);
+        }
+        self.is_warm.load(Relaxed)
     }
 
     pub fn note_demand(&self, source: SourceId, keys: u64) {
@@ -144,23 +176,33 @@ impl Mirrors {
 
     /// How many more bytes the mirrors may take.
     fn room(&self) -> usize {
-        self.config.memory.saturating_sub(self.bytes.load(Relaxed))
+        let excerpts = self.excerpts.bytes().min(self.config.memory / SURE_SHARE);
+        self.config.memory.saturating_sub(self.bytes.load(Relaxed) + excerpts)
     }
 
     /// The last of the room is left for what is there to grow into.
     fn may_seed(&self) -> bool {
-        self.room() > self.config.memory / 64
+        self.room() > self.config.memory / SPARE_SHARE
     }
 
     /// Accounts for a copy that has gone from one [`Copy::size`] to another.
     fn account(&self, before: copy::Size, after: copy::Size) {
         if before != after {
-            let growth = after.bytes.wrapping_sub(before.bytes);
-            let bytes = self.bytes.fetch_add(growth, Relaxed).wrapping_add(growth);
-            self.store.lend_cache(bytes);
-            self.meters.bytes.set(bytes as f64);
+            self.bytes.fetch_add(after.bytes.wrapping_sub(before.bytes), Relaxed);
             self.meters.missing.add(after.missing as f64 - before.missing as f64);
+            self.fit_excerpts();
         }
+    }
+
+    /// Evicts excerpts towards what the mirrors leave, of which half is for this node's replicas if it has any.
+    pub fn fit_excerpts(&self) {
+        let (memory, mirrors) = (self.config.memory, self.bytes.load(Relaxed));
+        let left = memory.saturating_sub(mirrors + memory / SPARE_SHARE);
+        let share = if self.service.replica_count() > 0 { left / 2 } else { left };
+        self.excerpts.fit(share.max(memory / SURE_SHARE));
+        let bytes = mirrors + self.excerpts.bytes();
+        self.store.lend_cache(bytes);
+        self.meters.bytes.set(bytes as f64);
     }
 
     /// How many other nodes a lookup of this many keys calls, on average.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::timeout;
-use tributary_epoch::{Frame, Notice, Span};
+use tributary_epoch::{Epoch, Frame, Notice, Span};
 use tributary_schema::{KeyHash, SourceId};
 use tributary_value::key;
 
@@ -30,8 +30,8 @@ pub struct Wanted<'a> {
     pub hashes: &'a RangeInclusive<u32>,
 }
 
-/// A span, and the keys whose changes did not ride along. `None` is all that are wanted.
-type Pull<'a> = (&'a Span, Option<Vec<KeyHash>>);
+/// A span with its epoch, and the keys whose changes did not ride along. `None` is all that are wanted.
+type Pull<'a> = ((&'a Span, Epoch), Option<Vec<KeyHash>>);
 /// By [`Edit::span`].
 type Pulls<'a> = BTreeMap<usize, Pull<'a>>;
 
@@ -39,15 +39,17 @@ impl Wanted<'_> {
     /// `None` if any of the keys may have changed in a way that could not be learned.
     pub async fn news<'a>(&self, frames: &'a [Arc<Frame>]) -> Option<News<'a>> {
         let ((mut edits, pulls), mut lost) = (self.read(frames), Vec::new());
-        let is_far = |(span, _): &Pull| !self.fetcher.service.has_replica(span.shard);
+        let is_far = |((span, _), _): &Pull| !self.fetcher.service.has_replica(span.shard);
         let far = pulls.values().filter(|it| is_far(it)).count();
         let may_call = far * self.fetcher.cluster.membership().nodes().len() <= MOST_PULLS_IN_ALL;
         let pulling =
             Vec::from_iter(pulls.values().map(|it| self.pull(it, may_call || !is_far(it))));
-        for (pulled, (&span, (_, keys))) in join_all(pulling).await.into_iter().zip(&pulls) {
+        for (pulled, (&span, &((_, epoch), ref keys))) in
+            join_all(pulling).await.into_iter().zip(&pulls)
+        {
             let edit = |it: KeyChanges| {
                 let hash = key::shard_hash_encoded(&it.key);
-                Edit { hash, span, changes: Changes::Pulled(Box::new(it)) }
+                Edit { hash, span, epoch, changes: Changes::Pulled(Box::new(it)) }
             };
             match pulled {
                 Some(changes) => edits.extend(changes.into_iter().map(edit)),
@@ -62,10 +64,12 @@ impl Wanted<'_> {
 
     fn read<'a>(&self, frames: &'a [Arc<Frame>]) -> (Vec<Edit<'a>>, Pulls<'a>) {
         let (mut edits, mut pulls, mut first) = (Vec::new(), Pulls::new(), 0);
-        for Frame { spans, digest, .. } in frames.iter().map(|frame| &**frame) {
+        for &Frame { ref spans, ref digest, epoch, .. } in frames.iter().map(|frame| &**frame) {
             let (sweeps, column) =
                 (digest.sweeps_of(self.source), digest.column(self.source).within(self.hashes));
-            pulls.extend(sweeps.iter().map(|it| (first + it.span, (&spans[it.span], None))));
+            pulls.extend(
+                sweeps.iter().map(|it| (first + it.span, ((&spans[it.span], epoch), None))),
+            );
             edits.reserve(column.len());
             for Notice { hash, span: at, body, .. } in column.iter() {
                 let (span, is_swept) =
@@ -75,10 +79,11 @@ impl Wanted<'_> {
                     edits.push(Edit {
                         hash: hash.shard_hash(),
                         span,
+                        epoch,
                         changes: Changes::Riding(body),
                     });
                 } else if let (_, Some(keys)) =
-                    pulls.entry(span).or_insert((&spans[at], Some(Vec::new())))
+                    pulls.entry(span).or_insert(((&spans[at], epoch), Some(Vec::new())))
                 {
                     keys.push(hash);
                 }
@@ -88,7 +93,11 @@ impl Wanted<'_> {
         (edits, pulls)
     }
 
-    async fn pull(&self, (span, keys): &Pull<'_>, is_allowed: bool) -> Option<Vec<KeyChanges>> {
+    async fn pull(
+        &self,
+        ((span, _), keys): &Pull<'_>,
+        is_allowed: bool,
+    ) -> Option<Vec<KeyChanges>> {
         if !is_allowed {
             return None;
         }

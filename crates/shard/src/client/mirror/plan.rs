@@ -31,8 +31,9 @@ const PAYBACK: f64 = 600.0;
 /// A source that is mirrored stays so until it earns this much less than it costs.
 const LOYALTY: f64 = 4.0;
 
-/// What each node is taken to look up of an expected source, in keys a second.
-const EXPECTED_LOOKUPS: f64 = 100.0;
+/// What each node is taken to look up of an expected source, in keys a second. Where fills are wide, that pays
+/// for some 50,000 changes a second.
+const EXPECTED_LOOKUPS: f64 = 1000.0;
 
 pub type Plan = BTreeMap<SourceId, Layout>;
 
@@ -165,7 +166,9 @@ impl Fleet {
         let taken: usize = plan.iter().map(|(id, layout)| usages[id].bytes / layout.slices).sum();
         let mut room = (self.memory - self.memory / 4).saturating_sub(taken);
         let lookups = EXPECTED_LOOKUPS * self.nodes as f64;
-        let would_pay = |it: &Usage| it.is_expected && self.gain(&Usage { lookups, ..*it }) > 1.0;
+        // Seeding is not counted, since it costs least before there is any traffic.
+        let would_pay =
+            |it: &Usage| it.is_expected && self.gain(&Usage { lookups, bytes: 0, ..*it }) > 1.0;
         let mut expected: Vec<_> = usages.iter().filter(|(_, it)| would_pay(it)).collect();
         expected.sort_by_key(|(_, it)| it.bytes);
         for (id, Usage { bytes, .. }) in expected {

@@ -37,13 +37,24 @@ impl host::Request for Probe {
     type Response = Option<(Label, Vec<Window>, Vec<usize>)>;
 }
 
-/// What mirrors have made of some ranges.
+/// What mirrors or excerpts have made of some ranges.
 pub struct Probed {
     pub windows: Vec<Window>,
     /// The positions of the windows that were filled in at another epoch, each with its label.
     pub elsewhen: Vec<(usize, Epoch)>,
     /// And of those that were not filled in.
     pub open: SmallVec<[usize; 8]>,
+}
+
+impl Probed {
+    /// With so many ranges, all open.
+    pub fn nothing(count: usize) -> Self {
+        Self {
+            windows: vec![Window::default(); count],
+            elsewhen: Vec::new(),
+            open: (0..count).collect(),
+        }
+    }
 }
 
 /// Asks mirrors, here and in the pod.

@@ -101,7 +101,7 @@ impl Seeder {
         Self { fetcher, mirrors, source, layout, resting: Mutex::default() }
     }
 
-    pub async fn seed(&self, numbers: Range<usize>) -> Option<Seed> {
+    pub async fn seed(self: Arc<Self>, numbers: Range<usize>) -> Option<Seed> {
         self.fetcher.host.spend(Chore::Seed, COST).await;
         let mut seed = None;
         while let Some(donor) = self.donor().filter(|_| seed.is_none()) {

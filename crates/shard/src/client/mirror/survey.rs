@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
@@ -44,6 +45,8 @@ const SAMPLE_EVERY: u64 = 64;
 const BULK_KEYS: f64 = 1024.0;
 /// The usual length of a batch, by which calls are priced.
 const BATCH: usize = 32;
+/// A node counts as warm after so many surveys without getting a block. That outlasts a silent donor.
+const WARMING_PATIENCE: u32 = 12;
 
 #[derive(Serialize, Deserialize)]
 struct Demand {
@@ -76,6 +79,8 @@ struct Surveyor {
     first_decision: u64,
     /// When the last survey was.
     last: (Instant, Epoch),
+    /// The fewest blocks that have been missing so far, and how many surveys ago that was.
+    warming: (usize, u32),
 }
 
 pub(super) fn start_surveys(fetcher: Arc<Fetcher>, mirrors: Arc<Mirrors>) {
@@ -90,9 +95,21 @@ pub(super) fn start_surveys(fetcher: Arc<Fetcher>, mirrors: Arc<Mirrors>) {
     });
     let (feeders, usages, rounds, first_decision) = Default::default();
     let last = (Instant::now(), fetcher.cluster.newest());
+    let warming = (usize::MAX, 0);
     host.spawn(
-        Surveyor { fetcher, mirrors, plan, feeders, below, usages, rounds, first_decision, last }
-            .run(),
+        Surveyor {
+            fetcher,
+            mirrors,
+            plan,
+            feeders,
+            below,
+            usages,
+            rounds,
+            first_decision,
+            last,
+            warming,
+        }
+        .run(),
     );
 }
 
@@ -106,8 +123,26 @@ impl Surveyor {
                 *self.plan.lock() = Some(plan);
             }
             let plan = self.plan.lock().clone();
-            self.follow(&plan.unwrap_or_default());
+            self.follow(&plan.clone().unwrap_or_default());
+            if !self.mirrors.is_warm.load(Relaxed) && self.has_warmed_up(plan.is_some()) {
+                self.mirrors.is_warm.store(true, Relaxed);
+            }
         }
+    }
+
+    /// Whether this node has the mirrors that it can get without traffic, or has stopped getting any nearer.
+    fn has_warmed_up(&mut self, has_plan: bool) -> bool {
+        let held = self.mirrors.held.load();
+        let missing: usize = held.values().map(|it| it.copy.read().size().missing).sum();
+        let missing = if has_plan || !self.are_fills_wide() { missing } else { usize::MAX };
+        let (fewest, surveys) = self.warming;
+        self.warming = if missing < fewest { (missing, 0) } else { (fewest, surveys + 1) };
+        missing == 0 || !self.mirrors.may_seed() || self.warming.1 >= WARMING_PATIENCE
+    }
+
+    /// Without mirrors, that is.
+    fn are_fills_wide(&self) -> bool {
+        self.fetcher.cover().calls_for(BATCH) >= WIDE_CALLS
     }
 
     async fn survey(&mut self) -> Option<Arc<Plan>> {
@@ -176,7 +211,7 @@ impl Surveyor {
 
     fn note_expected(&mut self) {
         let catalog = self.fetcher.cluster.catalog();
-        let is_wide = self.fetcher.cover().calls_for(BATCH) >= WIDE_CALLS;
+        let is_wide = self.are_fills_wide();
         let caches = catalog.caches.values().filter(|_| is_wide);
         let probed = caches.flat_map(|cache| cache.plan.probes()).map(|scan| &scan.source);
         let mirrorable = probed.filter(|it| it.definition.kind != SourceKind::Scattered);
