@@ -9,6 +9,7 @@
 
 #![recursion_limit = "256"]
 
+mod activity;
 mod advice;
 mod automatic;
 mod cancel;
@@ -97,6 +98,7 @@ struct Shared {
     unfillable: session::Unfillable,
     sampler: sampler::Sampler,
     connections: wire::Connections,
+    pids: activity::peers::Pids,
     /// For the large results that clients have yet to take.
     results: Arc<codec::Pool>,
     /// DDL from one node takes turns, rather than lose races for the catalog to itself.
@@ -170,6 +172,7 @@ impl Gateway {
             unfillable: Default::default(),
             sampler: sampler::Sampler::default(),
             connections: wire::Connections::new(&host, config.max_connections),
+            pids: activity::peers::Pids::new(cluster.node_id(), host.random()),
             results: Arc::default(),
             ddl_turn: tokio::sync::Mutex::new(()),
             parsing_turns: Arc::new(tokio::sync::Semaphore::new(2)),
@@ -185,6 +188,7 @@ impl Gateway {
         });
         shared.host.spawn(claims::mend_after_losses(shared.cluster.clone(), shared.engine.clone()));
         cancel::answer_peers(&shared);
+        activity::peers::answer(&shared);
         ledger::answer_peers(&shared);
         shared.host.spawn(automatic::tend(shared.clone()));
         Gateway(shared)

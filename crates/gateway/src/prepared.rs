@@ -16,6 +16,7 @@ use tributary_value::{
 };
 use tributary_view::{CacheHandle, Views};
 
+use crate::activity::Label;
 use crate::codec::{RowDescription, is_instant};
 use crate::session::{TOKEN, is_private, report_fields};
 
@@ -56,6 +57,8 @@ pub struct Prepared {
     /// The analysed form of a mutation or `TRUNCATE`, and its command tag.
     pub write: Option<(Arc<PreparedWrite>, &'static str)>,
     caches: Vec<Match>,
+    /// For its hits.
+    pub label: Label,
     shape: OnceLock<String>,
     /// At most what its constants take, which may be far more than their text.
     constant_bytes: usize,
@@ -175,7 +178,9 @@ impl Prepared {
             }
             _ => Vec::new(),
         };
+        let text = parsed.as_ref().filter(|_| !caches.is_empty()).map(Parsed::text);
         Ok(Prepared {
+            label: text.map(Label::of).unwrap_or_default(),
             description: fields(&statement).map(RowDescription::new),
             write: analyse_write(&statement, &catalog)?,
             shape: OnceLock::new(),
@@ -196,6 +201,10 @@ impl Prepared {
             params,
             caches,
         })
+    }
+
+    pub fn text(&self) -> &str {
+        self.parsed.as_ref().map_or("", Parsed::text)
     }
 
     /// Whether it is a query with `FOR UPDATE` or one of its kin.

@@ -8,6 +8,7 @@
 mod advice;
 mod piles;
 mod sequences;
+mod survey;
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
@@ -25,9 +26,10 @@ use tributary_epoch::Epoch;
 use tributary_host::Host;
 use tributary_host::workers::aside_if_costly;
 use tributary_schema::{Catalog, LeaseId, Restart, SEQUENCE_PREFIX, SequenceId};
+use tributary_system::backends::{Backend, Backends};
 use tributary_value::heap::Account;
 use tributary_value::{
-    Advisory, AmbientCall, Meter, Row, SqlError, SqlResult, Value, key, meter, panics,
+    Advisory, AmbientCall, Meter, Row, Signal, SqlError, SqlResult, Value, key, meter, panics,
 };
 
 use self::advice::{Guess, unasked};
@@ -36,7 +38,7 @@ use self::piles::Pile;
 use self::sequences::{Drawn, Source};
 pub(crate) use self::sequences::{nth_value, sequence_of};
 use crate::budget::{Budget, STATEMENT_BYTES};
-use crate::exec::Statement;
+use crate::exec::{Analysis, Statement};
 use crate::locks::{Locking, Locks};
 use crate::{Context, Deadline, Engine, Isolation, system};
 
@@ -77,6 +79,21 @@ pub trait Environment: Send + Sync {
     /// The session is about to call for an advisory lock, whose loss has to end it.
     fn watch_advisory(&self, _locks: &Locks) {}
 
+    /// The cluster's sessions, or at least the one with this pid, and a warning for each node that did not answer.
+    fn backends(&self, _only: Option<i64>) -> BoxFuture<'_, SqlResult<(Backends, Vec<String>)>> {
+        future::ok((Backends::new([], None), Vec::new())).boxed()
+    }
+
+    /// Cancels or ends some of those.
+    fn signal(&self, _signals: Vec<(Signal, Backend)>) -> BoxFuture<'_, SqlResult<()>> {
+        future::ok(()).boxed()
+    }
+
+    /// Where the plans that run are to be described, during an `EXPLAIN ANALYZE`.
+    fn analysis(&self) -> Option<&Analysis> {
+        None
+    }
+
     /// Fails if the client has cancelled the statement, gone, or lost its rights.
     fn check_is_wanted(&self) -> SqlResult<()> {
         Ok(())
@@ -108,6 +125,10 @@ pub(crate) trait World: Sync {
     fn relation(&self, name: &str, subjects: Option<&[Value]>) -> SqlResult<Vec<Row>>;
 
     fn locking(&self) -> Option<&Locking<'_>> {
+        None
+    }
+
+    fn analysis(&self) -> Option<&Analysis> {
         None
     }
 
@@ -162,6 +183,7 @@ struct State<'a> {
     has_vetted: bool,
     /// How many numbers each sequence has given out, once that has been asked.
     standings: BTreeMap<SequenceId, u64>,
+    findings: Option<Box<survey::Findings>>,
 }
 
 /// What an evaluation had to stop for, since it comes from another node.
@@ -172,6 +194,7 @@ enum Want {
     Release(SequenceId, String),
     /// These calls, in order.
     Advice(Vec<(Advisory, Row)>),
+    Survey(survey::Topic),
 }
 
 /// What this node's clock shows.
@@ -197,8 +220,16 @@ impl<'a> Ambience<'a> {
         let Context { catalog, environment, deadline, .. } = *context;
         let (session, (wanted, guess, piles, standings)) =
             (&mut *context.session, Default::default());
-        let state =
-            Mutex::new(State { session, tape, wanted, guess, piles, has_vetted: false, standings });
+        let state = Mutex::new(State {
+            session,
+            tape,
+            wanted,
+            guess,
+            piles,
+            has_vetted: false,
+            standings,
+            findings: None,
+        });
         Self {
             engine,
             catalog,
@@ -257,7 +288,7 @@ impl<'a> Ambience<'a> {
             let attempt = || panics::contain(|| attempt(&self.statement()));
             let watched = || meter.watch(&|steps| self.watch(steps), attempt).flatten();
             let result = Account::default().run(watched);
-            let Some(want) = self.take_want() else { return result };
+            let Some(want) = self.take_want() else { return self.send_signals(result).await };
             Box::pin(self.supply(want)).await?;
         }
     }
@@ -280,7 +311,7 @@ impl<'a> Ambience<'a> {
                     Err(_) => self.deadline.check()?,
                 }
             };
-            let Some(want) = self.take_want() else { return result };
+            let Some(want) = self.take_want() else { return self.send_signals(result).await };
             self.supply(want).await?;
         }
     }
@@ -305,6 +336,7 @@ impl<'a> Ambience<'a> {
     async fn supply(&self, want: Want) -> SqlResult<()> {
         match want {
             Want::Advice(calls) => Box::pin(self.advise(calls)).await,
+            Want::Survey(topic) => Box::pin(self.survey(topic)).await,
             Want::Numbers(source) => self.refill(source).await,
             Want::Standing(sequence) => self.find_standing(sequence).await,
             Want::Release(id, name) => Box::pin(self.await_release(id, &name)).await,
@@ -332,6 +364,7 @@ impl<'a> Ambience<'a> {
                 state.session.set_value(self.catalog, args)
             }
             AmbientCall::Advisory(_) => Err(unasked()),
+            AmbientCall::Signal(signal) => state.signal(signal, args),
             _ => self.environment.call(call, args),
         }
     }
@@ -342,11 +375,18 @@ impl World for Ambience<'_> {
         self.locking
     }
 
+    fn analysis(&self) -> Option<&Analysis> {
+        self.environment.analysis()
+    }
+
     fn call(&self, call: AmbientCall, args: &[Value]) -> SqlResult<Value> {
         match (call, args) {
             (AmbientCall::Now, _) => return Ok(self.now.clone()),
             (AmbientCall::Catalog(call), _) => {
                 return tributary_system::call(call, args, &self.shown_catalog()?);
+            }
+            (AmbientCall::BlockingPids | AmbientCall::Size(_), _) => {
+                return self.surveyed_value(call, args);
             }
             (AmbientCall::StatementTimestamp, _) => {
                 // A transaction starts with its first statement, though it reads the clock a little later.
@@ -391,6 +431,7 @@ impl World for Ambience<'_> {
         let cluster = system::relation(name, &self.engine.cluster().membership());
         match cluster {
             Some(rows) => Ok(rows),
+            None if survey::is_surveyed(name) => self.surveyed_rows(name),
             None if name == "pg_catalog.pg_settings" => Ok(self.environment.settings()),
             None => tributary_system::rows(name, subjects, &self.shown_catalog()?),
         }

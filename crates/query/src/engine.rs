@@ -7,7 +7,7 @@ use tributary_epoch::{Cluster, Epoch};
 use tributary_host::{Counter, Host};
 use tributary_schema::{Catalog, Query, Rel, SourceId};
 use tributary_shard::{Commit, Op, Shards, WriteError, Written};
-use tributary_value::{Expr, Row, Scope, SqlError, SqlResult, SqlState, Value};
+use tributary_value::{AmbientCall, Expr, Row, Scope, SqlError, SqlResult, SqlState, Value};
 
 use crate::ambient::{Ambience, Tape, clock};
 use crate::budget::{Budget, Holdings, NODE_BYTES};
@@ -274,7 +274,9 @@ impl Ambience<'_> {
         outlet: Option<&Outlet>,
     ) -> SqlResult<Vec<Row>> {
         // What draws from a sequence, or reads one, may have to start again.
-        let may_restart = rel.is_volatile() || rel.any(&|rel| matches!(rel, Rel::System { .. }));
+        let may_restart = rel.is_volatile()
+            || rel.any(&|rel| matches!(rel, Rel::System { .. }))
+            || rel.calls(|call| matches!(call, AmbientCall::BlockingPids | AmbientCall::Size(_)));
         let direct = outlet.filter(|_| !may_restart);
         let run = self.run(|it| async move { it.query_into(rel, params, tables, direct).await });
         match (run.await?, outlet) {

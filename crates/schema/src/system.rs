@@ -48,6 +48,21 @@ relations! {
         query: Text, served_by: Text, cache: Text, calls: Int8, hits: Int8, spent_ms: Float8,
         saved_ms: Float8, reason: Text, suggestion: Text,
     }
+    "tributary.sizes" = 15102 {
+        name: Text, kind: Text, bytes: Int8, rows: Int8,
+    }
+    "pg_catalog.pg_stat_activity" = 12008 {
+        datid: Oid, datname: Name, pid: Int4, leader_pid: Int4, usesysid: Oid, usename: Name,
+        application_name: Text, client_addr: Inet, client_hostname: Text, client_port: Int4,
+        backend_start: Timestamptz, xact_start: Timestamptz, query_start: Timestamptz,
+        state_change: Timestamptz, wait_event_type: Text, wait_event: Text, state: Text,
+        backend_xid: Oid, backend_xmin: Oid, query_id: Int8, query: Text, backend_type: Text,
+    }
+    "pg_catalog.pg_locks" = 12009 {
+        locktype: Text, database: Oid, relation: Oid, page: Int4, tuple: Int2, virtualxid: Text,
+        transactionid: Oid, classid: Oid, objid: Oid, objsubid: Int2, virtualtransaction: Text,
+        pid: Int4, mode: Text, granted: Bool, fastpath: Bool, waitstart: Timestamptz,
+    }
     "pg_catalog.pg_namespace" = 2615 {
         oid: Oid, nspname: Name, nspowner: Oid, nspacl: TEXTS,
     }

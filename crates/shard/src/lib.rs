@@ -13,6 +13,7 @@ mod messages;
 mod protocol;
 mod service;
 mod sieve;
+mod sizes;
 mod snapshot;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -26,4 +27,5 @@ pub use machine::{
 pub use protocol::*;
 pub use service::{Admission, Calls, Work, Worth};
 pub use sieve::Sieve;
+pub use sizes::{Size, Sizes, sizes};
 pub use snapshot::{Purpose, Snapshot};

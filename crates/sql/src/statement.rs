@@ -59,6 +59,11 @@ pub enum Statement {
     ShowUncachedQueries,
     /// Of a `Select` or a `Mutation`. It takes no parameters, even if that statement has some.
     Explain(Box<Statement>),
+    /// `EXPLAIN ANALYZE`. The statement is already known to bind, and to take `params`.
+    Analyze {
+        statement: Parsed,
+        params: Vec<Type>,
+    },
     Transaction(Control),
     /// Without a value it resets, as `SET … DEFAULT` does too. The name is in lower case.
     Set {
@@ -113,6 +118,7 @@ impl Statement {
             Statement::Select { query, .. } | Statement::Declare { query, .. } => &query.params,
             Statement::Mutation(mutation) => &mutation.params,
             Statement::Watch(watch) => &watch.params,
+            Statement::Analyze { params, .. } => params,
             _ => &[],
         }
     }

@@ -62,6 +62,7 @@ pub fn call(call: CatalogCall, args: &[Value], catalog: &Viewpoint) -> SqlResult
             format!("{}'{escaped}'", if escaped.contains('\\') { "E" } else { "" }).into()
         }
         HasPrivilege(kind) => privileges::has(kind, text(0), &args[1], text(2), catalog)?.into(),
+        SizePretty => crate::sizes::pretty(number(0)).into(),
         Refuse => return Err(SqlError::unsupported(text(0))),
     })
 }
@@ -90,7 +91,7 @@ fn type_of(oid: i64, catalog: &Viewpoint) -> Option<Type> {
     all_types(catalog).find(|ty| i64::from(ty.oid()) == oid)
 }
 
-fn relation<'a>(oid: i64, catalog: &'a Viewpoint) -> SqlResult<Option<Relation<'a>>> {
+pub fn relation<'a>(oid: i64, catalog: &'a Viewpoint) -> SqlResult<Option<Relation<'a>>> {
     Ok(objects::near(oid, catalog)?.into_iter().find(|relation| relation.oid == oid))
 }
 

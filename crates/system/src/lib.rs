@@ -2,8 +2,9 @@
 //! `information_schema`, and the functions that go with them.
 //!
 //! Invariant: nothing is stored. All is computed from one catalog and the search path, so every node gives the same
-//! rows and oids for it, and queries over them run like any other.
+//! rows and oids for it, and queries over them run like any other. [`backends`] and [`sizes`] are given what the nodes said too.
 
+pub mod backends;
 mod dependencies;
 mod enums;
 mod functions;
@@ -12,6 +13,7 @@ mod objects;
 mod pg_catalog;
 mod privileges;
 mod record;
+pub mod sizes;
 mod subjects;
 #[cfg(test)]
 mod tests;

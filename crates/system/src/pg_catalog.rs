@@ -78,7 +78,12 @@ fn level_oid(level: Access) -> i64 {
 }
 
 fn role_oid(role: &Role) -> i64 {
-    level_oid(Access::Admin) + 1 + i64::from(role.id)
+    login_oid(Some(role.id))
+}
+
+/// Of the role with this id, or else of the built-in one.
+pub fn login_oid(id: Option<u32>) -> i64 {
+    id.map_or(OWNER, |id| level_oid(Access::Admin) + 1 + i64::from(id))
 }
 
 /// The levels of access are listed too, as the roles that the others are members of.

@@ -26,7 +26,15 @@ impl Record {
             Type::Char => "".into(),
             _ => Value::Null,
         };
-        let mut row: Row = relation.columns.iter().map(blank).collect();
+        self.over(relation.columns.iter().map(blank).collect(), relation)
+    }
+
+    /// Every column that is left out is null.
+    pub fn into_sparse_row(self, relation: &SystemRelation) -> Row {
+        self.over(vec![Value::Null; relation.columns.len()], relation)
+    }
+
+    fn over(self, mut row: Row, relation: &SystemRelation) -> Row {
         for (name, value) in self.0 {
             let position = relation.columns.iter().position(|(column, _)| *column == name);
             row[position.expect("a record names its relation's columns")] = value;

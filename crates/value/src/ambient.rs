@@ -44,6 +44,29 @@ pub enum AmbientCall {
     StatementTimestamp,
     /// `(bigint)` or `(integer, integer)`, except for `UnlockAll`.
     Advisory(Advisory),
+    /// `(pid: integer) -> integer[]`.
+    BlockingPids,
+    /// `(pid: integer) -> boolean`.
+    Signal(Signal),
+    /// `(regclass) -> bigint`, or with the name or the oid of the database.
+    Size(Measure),
+}
+
+/// What is done to another session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Signal {
+    Cancel,
+    Terminate,
+}
+
+/// Whose bytes are counted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Measure {
+    Relation,
+    Indexes,
+    /// Both of those.
+    Total,
+    Database,
 }
 
 /// One of the `pg_advisory_` functions.
@@ -88,6 +111,7 @@ pub enum CatalogCall {
     Refuse,
     /// `(role: name, object: text or oid, privileges: text) -> boolean`.
     HasPrivilege(Securable),
+    SizePretty,
 }
 
 /// What a role may have privileges on.
@@ -106,7 +130,7 @@ impl AmbientCall {
         matches!(
             self,
             ClockTimestamp | Random | RandomUuid | NextVal | CurrVal | LastVal | SetVal | SetConfig
-        ) || self.is_advisory()
+        ) || matches!(self, Advisory(_) | Signal(_))
     }
 
     pub fn is_advisory(self) -> bool {
@@ -115,8 +139,8 @@ impl AmbientCall {
 
     /// Whether it changes what later calls give, so that it matters whether it is made.
     pub fn has_effect(self) -> bool {
-        matches!(self, AmbientCall::NextVal | AmbientCall::SetVal | AmbientCall::SetConfig)
-            || self.is_advisory()
+        use AmbientCall::*;
+        matches!(self, NextVal | SetVal | SetConfig | Advisory(_) | Signal(_))
     }
 }
 

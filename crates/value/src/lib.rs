@@ -35,7 +35,7 @@ mod types;
 mod value;
 pub mod wire;
 
-pub use ambient::{Advisory, Ambient, AmbientCall, CatalogCall, Securable};
+pub use ambient::{Advisory, Ambient, AmbientCall, CatalogCall, Measure, Securable, Signal};
 pub use datetime::zone::{Zone, ZoneOp};
 pub use enumeration::Enum;
 pub use error::{Cause, SqlError, SqlResult, SqlState, Subject};

@@ -14,6 +14,7 @@ use tributary_host::{Bug, Host};
 use tributary_query::{Context, Engine, Outcome, Reach, SessionState, timed_out};
 use tributary_schema::Catalog;
 use tributary_shard::{Commit, Shards, Suspects};
+use tributary_system::backends::User;
 use tributary_value::heap::Account;
 use tributary_value::{Expr, SqlError, SqlResult, SqlState, Value};
 use tributary_view::Served;
@@ -21,8 +22,10 @@ use tributary_view::Served;
 use super::clock::SessionClock;
 use super::doubt::{Doubt, Inquiry};
 use super::interrupts::Canceller;
+use super::login::Actor;
 use super::progress::{Progress, explain_wait};
 use super::settings::{NO_TIMEOUT, Settings};
+use crate::activity::peers::{Onlooker, wall_micros};
 use crate::staleness;
 
 /// Longer than a healthy sequencer takes to answer. It adds to the wait of each request on a node
@@ -81,7 +84,8 @@ impl Locals {
 
 impl Caller {
     pub fn new(host: Host, cluster: Cluster, shards: Shards, max_staleness: Duration) -> Caller {
-        let settings = Settings::default();
+        let mut settings = Settings::default();
+        settings.onlooker = Some(Onlooker { host: host.clone(), cluster: cluster.clone() });
         Caller {
             host,
             max_staleness,
@@ -106,6 +110,14 @@ impl Caller {
     pub fn share_canceller(&mut self, canceller: Arc<Canceller>) {
         self.canceller = canceller.clone();
         self.locals.settings.canceller = canceller;
+    }
+
+    /// Gives a session that has logged in its process id, under which others see it from now on.
+    pub fn introduce(&mut self, pid: u32) {
+        self.locals.settings.process_id = pid;
+        let login = self.settings().login.as_ref();
+        let user = User { name: Actor::of(login).name.into(), id: login.map(|it| it.id) };
+        self.canceller.activity.introduce(pid, user, wall_micros(&self.host));
     }
 
     pub fn settings(&self) -> &Settings {
@@ -135,6 +147,7 @@ impl Caller {
     pub fn forget_statement(&mut self) {
         self.locals.state.take_restarts();
         self.locals.settings.take_requested();
+        self.locals.settings.analysis = None;
     }
 
     /// Before a reply which tells the client that it has given up locks.

@@ -21,6 +21,8 @@ use tributary_host::workers::{HangUp, Presence};
 use tributary_query::{Deadline, Locks};
 use tributary_value::{SqlError, SqlResult, SqlState, planning};
 
+use crate::activity::Activity;
+
 /// Work that never pauses keeps its connection from asking a client that has finished sending
 /// whether it is still there. After this long, it is taken to have gone.
 const UNASKED_PATIENCE: Duration = Duration::from_secs(2);
@@ -37,6 +39,9 @@ pub struct Canceller {
     waits: Notify,
     /// Each message from the client clears it, so a late cancellation cannot hit the next statement.
     is_cancelled: AtomicBool,
+    /// By `pg_terminate_backend`.
+    is_terminated: AtomicBool,
+    pub activity: Activity,
     pub hang_up: OnceLock<HangUp>,
     /// Whether its client has finished sending, and has been found to be there all the same.
     pub is_still_reading: AtomicBool,
@@ -50,6 +55,11 @@ impl Canceller {
     pub fn cancel(&self) {
         self.is_cancelled.store(true, Relaxed);
         self.waits.notify_waiters();
+    }
+
+    /// The session ends, wherever it is, once its task has been woken.
+    pub fn terminate(&self) {
+        self.is_terminated.store(true, Relaxed);
     }
 
     /// Ends, with the error for it, at a cancellation that comes after this call.
@@ -96,15 +106,18 @@ impl Canceller {
         self.check_is_not_cancelled()
     }
 
+    /// Fails if the session has to end: it has lost an advisory lock, or has been terminated.
     pub fn check_has_its_locks(&self) -> SqlResult<()> {
-        if self.advisory.get().is_some_and(Locks::has_lost_advisory) {
+        if self.is_terminated.load(Relaxed) {
+            Err(terminated())
+        } else if self.advisory.get().is_some_and(Locks::has_lost_advisory) {
             Err(lock_lost())
         } else {
             Ok(())
         }
     }
 
-    /// Runs all of a session's `work`, and drops it wherever it is if the session loses an advisory lock.
+    /// Runs all of a session's `work`, and drops it wherever it is if the session [has to end](Self::check_has_its_locks).
     pub async fn while_it_has_its_locks<F: Future>(
         &self,
         mut work: Pin<&mut F>,
@@ -224,6 +237,11 @@ fn lock_lost() -> SqlError {
     let message = "terminating connection because an advisory lock was lost";
     let detail = "This node could not reach the leader that keeps the lock.";
     SqlError::new(SqlState::ADMIN_SHUTDOWN, message).with_detail(detail)
+}
+
+#[cold]
+fn terminated() -> SqlError {
+    SqlError::new(SqlState::ADMIN_SHUTDOWN, "terminating connection due to administrator command")
 }
 
 pub fn cancelled() -> SqlError {

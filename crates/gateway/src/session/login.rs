@@ -19,7 +19,7 @@ use tributary_value::{SqlError, SqlResult, SqlState};
 pub struct Login {
     pub name: String,
     pub access: Access,
-    id: u32,
+    pub id: u32,
     catalog_version: u64,
     cluster: Cluster,
     /// Whether it or a clone has seen a right missing. Its transaction may be gone, so no grant brings it back.
@@ -53,7 +53,7 @@ fn needed(statement: &Statement) -> Access {
         SetConstraints { .. } | Watch(_) => Access::ReadOnly,
         Declare { .. } | Fetch { .. } | Close(_) => Access::ReadOnly,
         // What they name is judged when it runs.
-        Prepare { .. } | Execute { .. } => Access::ReadOnly,
+        Prepare { .. } | Execute { .. } | Analyze { .. } => Access::ReadOnly,
     }
 }
 

@@ -21,6 +21,7 @@
 //! Invariants: `progress` only rises, and is raised before a reply that depends on it is released.
 //! Everything between two calls of [`Session::commit_implicit`], outside `BEGIN`, is one write.
 
+mod analyze;
 mod block;
 mod bounds;
 mod caller;
@@ -61,6 +62,7 @@ use tributary_epoch::Epoch;
 use tributary_query::Schedule;
 use tributary_schema::{Catalog, Query};
 use tributary_sql::{Arguments, Ddl, Statement};
+use tributary_system::backends::State;
 use tributary_value::heap::Claim;
 use tributary_value::wire::Format;
 use tributary_value::{Cause, Expr, SqlError, SqlResult, SqlState, Value};
@@ -302,6 +304,10 @@ impl Session {
     pub(crate) async fn run(&mut self, call: Call<'_>, try_hit: bool) -> SqlResult<Done> {
         self.binder().vouch_for(call.prepared).await?;
         self.authorize(call.prepared)?;
+        if !call.prepared.matches_a_cache() {
+            let Caller { canceller, locals, .. } = &mut self.caller;
+            canceller.activity.show_locks(|| self.shared.engine.locks(&mut locals.state));
+        }
         if !locks::may_run_ahead(call.prepared) {
             locks::catch_up(&mut self.caller, &mut self.blocks).await?;
         }
@@ -486,6 +492,7 @@ impl Session {
             Statement::Explain(inner) if let Statement::Execute { name, arguments } = &**inner => {
                 self.explain_named(name, arguments, call)?
             }
+            Statement::Analyze { statement, .. } => Box::pin(self.analyze(statement, call)).await?,
             Statement::Show { .. } if call.prepared.shows_token() && self.blocks.has_writes() => {
                 let message = "a token cannot cover writes that have not committed";
                 let error = SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message);
@@ -598,11 +605,16 @@ impl Session {
     pub(crate) fn ready(&mut self) {
         self.blocks.end_blockless();
         self.caller.locals.settings.report_changes(&mut self.out);
-        let status = match self.blocks.open {
-            None => b'I',
-            Some(_) if self.blocks.has_failed() => b'E',
-            Some(_) => b'T',
+        let (status, state) = match self.blocks.open {
+            None => (b'I', State::Idle),
+            Some(_) if self.blocks.has_failed() => (b'E', State::Aborted),
+            Some(_) => (b'T', State::InTransaction),
         };
+        // An error outside any statement can fail a transaction too.
+        let activity = &self.caller.canceller.activity;
+        if activity.is_busy() || state == State::Aborted {
+            activity.end(state, self.caller.settings().get("application_name").unwrap_or_default());
+        }
         self.out.ready(status);
     }
 

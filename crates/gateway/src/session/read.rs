@@ -222,6 +222,7 @@ impl Reader<'_> {
         match served.filter(|served| !self.must_hold(&cached, served)) {
             Some(served) => {
                 let rows = self.release(call, start, served).ok()?;
+                self.caller.canceller.activity.note_hit(&call.prepared.label, Instant::now());
                 Some(Attempt::Answered(Tag::counted("SELECT", rows)))
             }
             None => Some(Attempt::Begun(Begun { start, served })),

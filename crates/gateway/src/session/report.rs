@@ -23,11 +23,14 @@ use crate::queries::{self, QueryReport, Viewer};
 /// Each needs planning for its advice, and the cheaper ones are not worth a cache.
 const UNCACHED_SHOWN: usize = 50;
 
+/// The first line of the plan of a query that no cache serves.
+pub const UNCACHED: &str = "Uncached: evaluated for each read";
+
 /// The columns of such a statement.
 pub fn report_fields(statement: &Statement) -> Option<Vec<Field>> {
     use Type::{Float8, Int8, Text};
     let columns: &[(&str, Type)] = match statement {
-        Statement::Explain(_) => &[("QUERY PLAN", Text)],
+        Statement::Explain(_) | Statement::Analyze { .. } => &[("QUERY PLAN", Text)],
         Statement::Show { name } if name == "all" => {
             &[("name", Text), ("setting", Text), ("description", Text)]
         }
@@ -286,7 +289,7 @@ impl Reports<'_> {
         self.shared.cluster.schema().published(&cache.sources).is_some()
     }
 
-    fn explain(&self, statement: &Statement, catalog: &Catalog) -> SqlResult<Vec<String>> {
+    pub fn explain(&self, statement: &Statement, catalog: &Catalog) -> SqlResult<Vec<String>> {
         match statement {
             Statement::Select { query, locks, .. } => self.explain_select(query, *locks, catalog),
             Statement::Mutation(mutation) => {
@@ -315,7 +318,7 @@ impl Reports<'_> {
             None => {
                 let mut plan = self.shared.engine.explain(&query.rel, catalog)?;
                 plan.extend(advice::nearest(query, catalog));
-                ("Uncached: evaluated for each read".into(), plan)
+                (UNCACHED.into(), plan)
             }
         };
         Ok(std::iter::once(heading).chain(plan).collect())

@@ -7,17 +7,20 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tributary_epoch::Cluster;
-use tributary_query::{Environment, Isolation};
+use tributary_query::{Analysis, Environment, Isolation};
 use tributary_schema::{Access, identifiers};
+use tributary_system::backends::{Backend, Backends, User};
 use tributary_system::{DATABASE, USER};
 use tributary_value::heap::Claim;
 use tributary_value::resolve::postgres::{self, Kind};
-use tributary_value::{AmbientCall, Row, SqlError, SqlResult, SqlState, Value, Zone};
+use tributary_value::{AmbientCall, Row, Signal, SqlError, SqlResult, SqlState, Value, Zone};
 
 use super::interrupts::Canceller;
 use super::login::{Actor, Login};
+use crate::activity::peers::Onlooker;
 use crate::codec::{Output, Style};
 use crate::staleness;
 
@@ -309,6 +312,9 @@ pub struct Settings {
     /// Knows the rights of the role that `SET ROLE` names. It is there from the first of those.
     pub cluster: Option<Cluster>,
     pub canceller: Arc<Canceller>,
+    pub onlooker: Option<Onlooker>,
+    /// During an `EXPLAIN ANALYZE`.
+    pub analysis: Option<Box<Analysis>>,
     // Worked out on each change, since every statement needs them.
     timeout: Duration,
     has_chosen_timeout: bool,
@@ -344,6 +350,8 @@ impl Default for Settings {
             style: Style::default(),
             has_role: false,
             cluster: None,
+            onlooker: None,
+            analysis: None,
         };
         settings.refresh();
         settings
@@ -597,6 +605,27 @@ impl Environment for Settings {
 
     fn watch_advisory(&self, locks: &tributary_query::Locks) {
         self.canceller.advisory.get_or_init(|| locks.clone());
+    }
+
+    fn backends(&self, only: Option<i64>) -> BoxFuture<'_, SqlResult<(Backends, Vec<String>)>> {
+        let (actor, onlooker) = (self.actor(), self.onlooker.as_ref().expect("a session has one"));
+        let id = match &self.login {
+            Some(login) if login.name == actor.name => Some(login.id),
+            _ => onlooker.cluster.catalog().roles.get(actor.name).map(|role| role.id),
+        };
+        let viewer = (actor.access < Access::Admin).then(|| User { name: actor.name.into(), id });
+        Box::pin(onlooker.backends(only, viewer))
+    }
+
+    fn signal(&self, signals: Vec<(Signal, Backend)>) -> BoxFuture<'_, SqlResult<()>> {
+        Box::pin(async {
+            self.check_is_wanted()?;
+            self.onlooker.as_ref().expect("a session has one").signal(signals).await
+        })
+    }
+
+    fn analysis(&self) -> Option<&Analysis> {
+        self.analysis.as_deref()
     }
 
     fn arrival(&self) -> Option<Value> {

@@ -44,6 +44,7 @@ fn use_of(statement: &Statement) -> Use {
         }
         Ddl(_) | Role(_) | CreateCache { .. } | DropCache { .. } | EvictCache { .. } => Use::Writes,
         HoldTables | Watch(_) | ShowCaches | Explain(_) | Prepare { .. } => Use::Reads,
+        Analyze { .. } => Use::Reads,
         Set { name, value: Some(role), .. }
             if [ROLE, AUTHORIZATION].contains(&&**name) && role != NO_ROLE =>
         {

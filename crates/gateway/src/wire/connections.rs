@@ -90,6 +90,14 @@ impl Connections {
         self.open.lock().get(&key).inspect(|connection| connection.canceller.cancel()).is_some()
     }
 
+    /// All of them, or those with this process id, and what wakes each one's task.
+    pub fn with_pid(&self, pid: Option<u32>) -> Vec<(Arc<Canceller>, Waker)> {
+        let [first, last] = pid.map_or([0, u32::MAX], |pid| [pid; 2]).map(|it| u64::from(it) << 32);
+        let open = self.open.lock();
+        let found = open.range(first..=last | u64::from(u32::MAX));
+        found.map(|(_, it)| (it.canceller.clone(), it.task.clone())).collect()
+    }
+
     /// Whether the node is shutting down. [`Connections::close_all`] wakes every connection's task to see that.
     #[inline]
     pub fn is_closing(&self) -> bool {

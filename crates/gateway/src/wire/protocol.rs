@@ -195,6 +195,7 @@ impl Protocol {
     /// Ends the reply to a request that had to wait.
     pub(super) async fn finish(&mut self, waiting: &Waiting) -> Result<(), Closed> {
         self.begin(BIND);
+        self.session.canceller().activity.begin(waiting.call().prepared.text());
         match self.session.finish_read(waiting.call(), waiting.begun).await {
             Ok(tag) => self.session.out.complete(tag),
             Err(error) => Box::pin(self.fail(error)).await?,
@@ -443,6 +444,7 @@ impl Protocol {
         self.session.named.remove(b"");
         let text = body.text()?;
         body.end()?;
+        self.session.canceller().activity.begin(text);
         if let Some(prepared) = self.session.binder().known(text, &[]).await? {
             return self.run_simple(&prepared, &[]).await;
         }
@@ -617,6 +619,7 @@ impl Protocol {
             }
             portal => portal?.statement.clone(),
         };
+        self.session.canceller().activity.begin(statement.0.text());
         self.session.blocks.admit(statement.0.parsed.as_ref())?;
         self.make_way(&statement.0.statement, Some(name)).await?;
         if let Some(other) = self.portals.named_by(&statement.0.statement) {

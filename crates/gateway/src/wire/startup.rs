@@ -100,11 +100,12 @@ pub(super) async fn accept<'a>(
             _ => set_at_startup(&mut session.caller, name, value)?,
         }
     }
-    let listing =
-        shared.connections.admit(shared.host.random(), user, session.canceller().clone()).await?;
+    let pid = shared.pids.next(&shared.connections);
+    let key = u64::from(pid) << 32 | shared.host.random() >> 32;
+    let listing = shared.connections.admit(key << 1, user, session.canceller().clone()).await?;
     session.out.message(b'R', |authenticated| authenticated.put_u32(0));
     session.out.message(b'K', |body| body.put_u64(listing.key));
-    session.caller.locals.settings.process_id = (listing.key >> 32) as u32;
+    session.caller.introduce(pid);
     session.ready();
     Ok(listing)
 }

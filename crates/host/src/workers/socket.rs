@@ -235,6 +235,11 @@ impl HangUp {
         });
     }
 
+    /// The other end's address.
+    pub fn peer(&self) -> Option<std::net::SocketAddr> {
+        self.with_socket(|it| SockRef::from(&it).peer_addr().ok()?.as_socket())?
+    }
+
     fn with_socket<T>(&self, act: impl FnOnce(BorrowedFd) -> T) -> Option<T> {
         let descriptor = self.0.descriptor.lock();
         // SAFETY: the socket takes its descriptor away, under this lock, before it closes it.

@@ -24,6 +24,7 @@ mod meetings;
 mod moves;
 mod needless;
 mod numbers;
+mod onlookers;
 mod orderings;
 mod reached;
 mod rechecks;

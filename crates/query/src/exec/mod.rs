@@ -6,6 +6,7 @@
 //! the [`meter`], so a statement is stopped even in the middle of one.
 
 mod aggregate;
+mod analysis;
 mod apply;
 mod in_order;
 mod join;
@@ -29,6 +30,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 pub use aggregate::aggregate;
+pub use analysis::Analysis;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 pub(crate) use read::{fetch, fetch_selected};
 use rustc_hash::FxHashSet;
@@ -149,6 +151,7 @@ impl<'a> Statement<'a> {
             effects,
             lacking,
             rows_read: 0.into(),
+            counts: self.world.analysis().map(analysis::Counts::new),
         })
     }
 
@@ -262,6 +265,7 @@ struct Execution<'a> {
     /// See [`Planned::lacking`].
     lacking: Vec<IndexOrder>,
     rows_read: AtomicUsize,
+    counts: Option<analysis::Counts<'a>>,
 }
 
 impl<'e> Execution<'e> {
@@ -310,6 +314,14 @@ fn failure<'a>(error: SqlError) -> Batches<'a> {
 impl<'a, 'e> Operator<'a, 'e> {
     /// `probe` has the tuples of a join, if the plan is probed.
     fn run(self, plan: &'a Plan, probe: &[Row]) -> Batches<'a> {
+        let rows = self.start(plan, probe);
+        match &self.execution.counts {
+            Some(counts) => counts.watch(plan, rows),
+            None => rows,
+        }
+    }
+
+    fn start(self, plan: &'a Plan, probe: &[Row]) -> Batches<'a> {
         match &plan.node {
             PlanNode::Read(access) => self.read(access, probe).unwrap_or_else(failure),
             PlanNode::System { name, width, subjects } => {

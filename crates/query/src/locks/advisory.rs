@@ -30,6 +30,7 @@ impl Locking<'_> {
         let want = |is_shared| want(key, is_shared);
         match call {
             Advisory::Lock { is_shared, for_session, waits } => {
+                self.locks.remember(key);
                 let is_granted = match for_session {
                     true => self.take_for_session(&want(is_shared), waits).await?,
                     false => self.take(&[want(is_shared)], waits).await?,

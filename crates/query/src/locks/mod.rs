@@ -9,6 +9,7 @@
 
 mod advisory;
 mod follow;
+mod listing;
 mod moves;
 mod restart;
 mod statement;
@@ -42,6 +43,7 @@ pub struct Locks {
     moves: Arc<Moves>,
     /// The releases that their leaders may not have heard of.
     unheard: Arc<Mutex<Vec<Released>>>,
+    keys: Arc<Mutex<listing::Keys>>,
 }
 
 impl std::fmt::Debug for Locks {
@@ -52,7 +54,7 @@ impl std::fmt::Debug for Locks {
 
 impl Locks {
     pub(crate) fn new(shards: &Shards, moves: Arc<Moves>) -> Self {
-        Self { locker: shards.locker(), moves, unheard: Arc::default() }
+        Self { locker: shards.locker(), moves, unheard: Arc::default(), keys: Arc::default() }
     }
 
     /// Gives up those that its transaction has taken since `mark`, or else all.

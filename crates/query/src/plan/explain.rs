@@ -10,15 +10,21 @@ pub(crate) fn explain(
     catalog: &Catalog,
     published: &dyn Fn(SourceId) -> bool,
 ) -> SqlResult<Vec<String>> {
-    let (mut rel, mut lines) = (rel.clone(), Vec::new());
+    let mut rel = rel.clone();
     // As when it runs, since a path may depend on a constant.
     Meter::new(meter::EVALUATION_STEPS).run(|| {
         rel.each_expression_mut(0, &mut |expr, _| {
             *expr = std::mem::replace(expr, Expr::NULL).fold()
         })
     });
-    draw(&Planned::new(&rel, false, catalog, published)?.plan, 0, &mut lines);
-    Ok(lines)
+    Ok(draw_with(&Planned::new(&rel, false, catalog, published)?.plan, &|_| String::new()))
+}
+
+/// Each line ends in the `note` for its part.
+pub(crate) fn draw_with(plan: &Plan, note: &dyn Fn(&Plan) -> String) -> Vec<String> {
+    let mut lines = Vec::new();
+    draw(plan, 0, note, &mut lines);
+    lines
 }
 
 /// Whether evaluating `rel` reads some table whole, even with all the indexes that are being built.
@@ -110,13 +116,13 @@ fn inputs(node: &PlanNode) -> Vec<&Plan> {
     }
 }
 
-fn draw(plan: &Plan, depth: usize, lines: &mut Vec<String>) {
+fn draw(plan: &Plan, depth: usize, note: &dyn Fn(&Plan) -> String, lines: &mut Vec<String>) {
     let (label, inputs) = describe(&plan.node);
     if let Some(label) = &label {
-        lines.push(format!("{}{label}", "  ".repeat(depth)));
+        lines.push(format!("{}{label}{}", "  ".repeat(depth), note(plan)));
     }
     for input in inputs {
-        draw(input, depth + usize::from(label.is_some()), lines);
+        draw(input, depth + usize::from(label.is_some()), note, lines);
     }
 }
 

@@ -28,7 +28,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(crate) use access::{Access, IndexOrder, Part, Path};
 pub(crate) use bounds::{Bounds, fixed_value};
 pub use explain::scans_a_table;
-pub(crate) use explain::{explain, may_stop_among_ties};
+pub(crate) use explain::{draw_with, explain, may_stop_among_ties};
 pub(crate) use lock::Lock;
 pub(crate) use recheck::{Link, Recheck, Source};
 pub(crate) use recursion::Recursion;

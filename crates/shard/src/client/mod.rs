@@ -60,7 +60,7 @@ use self::gather::Gatherer;
 pub use self::haul::{Asker, Haul, Run, Sought, Wanted, prefix};
 pub use self::health::Health;
 use self::locks::Tenancies;
-pub use self::locks::{LockMark, Locker, Released, Takeover};
+pub use self::locks::{Listed, ListedWait, LockMark, Locked, Locker, Released, Takeover};
 use self::lookup::Lookups;
 use self::mirror::Mirrors;
 pub use self::mirror::{Hold, MirrorConfig};
@@ -121,6 +121,7 @@ impl Shards {
         let lookups = Arc::new(Lookups::new(fetcher.clone(), mirrors, store.clone()));
         host.spawn(lookups.clone().renew_excerpts());
         Gatherer::start(lookups.clone());
+        crate::sizes::serve(&host, service.clone(), store.clone());
         crate::snapshot::serve(host, cluster.clone(), service.clone());
         fleet.host_shards(service::Hosting { service, fetcher: fetcher.clone(), store, replicas });
         Shards(Arc::new(Parts { fetcher, lookups, writer, tenancies }))

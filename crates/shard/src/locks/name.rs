@@ -73,7 +73,7 @@ pub(crate) struct Lock {
 }
 
 impl Mode {
-    pub(super) const ALL: [Mode; 11] = [
+    pub(crate) const ALL: [Mode; 11] = [
         Mode::KeyShare,
         Mode::Share,
         Mode::NoKeyUpdate,

@@ -114,6 +114,11 @@ impl Reader {
         self.consistently(|status| Ok(status.extent.last)).ok()
     }
 
+    /// Its part of every table and source.
+    pub(crate) fn spaces(&self) -> Vec<store::KeyRange> {
+        self.0.spaces()
+    }
+
     /// Roughly how much room its tables and sources take.
     pub fn approximate_bytes(&self) -> u64 {
         self.0.store.approximate_bytes(&self.0.spaces())

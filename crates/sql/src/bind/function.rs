@@ -21,6 +21,10 @@ use crate::ast::{self, Node, each, pg, required};
 use crate::error::{bail, refuse, unsupported};
 use crate::reference::{lift, referenced};
 
+/// These take a `regclass` for its oid.
+const SIZES: [&str; 4] =
+    ["pg_relation_size", "pg_table_size", "pg_indexes_size", "pg_total_relation_size"];
+
 pub(super) const AGGREGATES_HERE: &[&str] = &[
     "count",
     "sum",
@@ -136,7 +140,8 @@ impl Binder<'_> {
             }
             (signature, _) => signature?,
         };
-        let is_printed = !matches!(name, "pg_typeof")
+        let is_printed = name != "pg_typeof"
+            && !SIZES.contains(&name)
             && signature.args.iter().any(|ty| matches!(ty, Type::Reg(_)));
         refuse(&[(is_printed, "an oid alias as text without a cast")])?;
         check_elements(name, &signature)?;

@@ -71,8 +71,11 @@ impl Binder<'_> {
         parsed: &Parsed,
         explain: &pg::ExplainStmt,
     ) -> SqlResult<Statement> {
+        let mut analyzes = false;
         for option in each!(DefElem, explain.options) {
             let is_plain = match option.defname.as_str() {
+                "analyze" => option_flag(option).map(|it| analyzes = it).map(|()| true)?,
+                "buffers" | "timing" | "summary" => option_flag(option).map(|_| true)?,
                 "format" => option_text(option)? == "text",
                 "verbose" | "costs" | "generic_plan" => true,
                 _ => !option_flag(option)?,
@@ -84,7 +87,14 @@ impl Binder<'_> {
             | N::InsertStmt(_)
             | N::UpdateStmt(_)
             | N::DeleteStmt(_)
-            | N::ExecuteStmt(_)) => Ok(Statement::Explain(Box::new(self.statement(parsed, node)?))),
+            | N::ExecuteStmt(_)) => {
+                let inner = self.statement(parsed, node)?;
+                if !analyzes {
+                    return Ok(Statement::Explain(Box::new(inner)));
+                }
+                let params = inner.params().to_vec();
+                Ok(Statement::Analyze { statement: parsed.analyzed()?, params })
+            }
             _ => unsupported("EXPLAIN of anything but SELECT, INSERT, UPDATE, DELETE and EXECUTE"),
         }
     }

@@ -173,6 +173,18 @@ impl Parsed {
         Tokens { source: &self.source, tokens: tokens.get(rest..).unwrap_or_default() }.postgres()
     }
 
+    /// The statement of an `EXPLAIN` that has options.
+    pub(crate) fn analyzed(&self) -> SqlResult<Parsed> {
+        use Token::{Analyse, Analyze, Ascii40, Ascii41, Explain, Verbose};
+        let tokens = self.tokens()?;
+        let words = [Explain, Analyze, Analyse, Verbose];
+        let rest = match tokens.get(1).map(ScanToken::token) {
+            Some(Ascii40) => tokens.iter().take_while(|it| it.token() != Ascii41).count() + 1,
+            _ => tokens.iter().take_while(|it| words.contains(&it.token())).count(),
+        };
+        Tokens { source: &self.source, tokens: tokens.get(rest..).unwrap_or_default() }.postgres()
+    }
+
     /// Turns an error's position from a location in the tree into a character of the whole text.
     pub(crate) fn locate(&self, mut error: SqlError) -> SqlError {
         error.position = error.position.map(|at| position(&self.source, self.origin + at as usize));

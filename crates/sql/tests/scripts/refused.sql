@@ -60,8 +60,8 @@ MERGE INTO t USING v ON true WHEN MATCHED THEN DELETE
 --> 0A000: MERGE is not supported
 COPY t FROM '/etc/passwd'
 --> 0A000: COPY with a file or a program on the server is not supported
-EXPLAIN ANALYZE SELECT 1
---> 0A000: EXPLAIN with ANALYZE is not supported
+EXPLAIN (WAL) SELECT 1
+--> 0A000: EXPLAIN with WAL is not supported
 COMMIT AND CHAIN
 --> 0A000: AND CHAIN is not supported
 LISTEN x

@@ -80,6 +80,9 @@ fn describe(database: &mut Database, parsed: &Parsed) -> SqlResult<Vec<String>> 
             vec![signature(&[], &query.columns), format!("{options:?}")]
         }
         Statement::Explain(inner) => vec![format!("Explain {:?}", inner.params())],
+        Statement::Analyze { statement, params } => {
+            vec![format!("Analyze {params:?} {}", statement.text())]
+        }
         Statement::Prepare { name, statement, declared } => {
             vec![format!("Prepare {name} {declared:?} {}", statement.text())]
         }

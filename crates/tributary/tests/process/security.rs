@@ -300,3 +300,49 @@ async fn one_role_cannot_hold_every_export() {
     admin.batch_execute("SET statement_timeout = 0").await.unwrap();
     assert_eq!(outcome(&admin, HOLD).await, "ok");
 }
+
+#[tokio::test]
+async fn a_role_sees_and_stops_only_its_own_sessions() {
+    let cluster = Cluster::start_secure(2);
+    let admin = log_in(admin_url(&cluster, 0)).await.unwrap();
+    let roles = "CREATE ROLE ann PASSWORD 'a'; CREATE ROLE bob PASSWORD 'b' IN ROLE read_write";
+    admin.batch_execute(&format!("{roles}; {TABLE}")).await.unwrap();
+    let as_ann = async |node| log_in(url(&cluster, node, "ann", "a")).await.unwrap();
+    let (ann, other_ann) = (as_ann(0).await, as_ann(1).await);
+    let bob = log_in(url(&cluster, 1, "bob", "b")).await.unwrap();
+    bob.batch_execute("BEGIN; UPDATE t SET n = 4242").await.unwrap();
+    other_ann.batch_execute("SELECT 'mine'").await.unwrap();
+    let seen = async |client: &Client| {
+        let sql =
+            "SELECT concat_ws('|', usename, state, host(client_addr), query) FROM pg_stat_activity
+            WHERE pid <> pg_backend_pid() AND usename <> 'tributary' ORDER BY 1";
+        Vec::from_iter(
+            client.query(sql, &[]).await.unwrap().iter().map(|it| it.get::<_, String>(0)),
+        )
+    };
+    assert_eq!(
+        seen(&ann).await,
+        ["ann|idle|127.0.0.1|SELECT 'mine'", "bob|<insufficient privilege>"]
+    );
+    assert_eq!(
+        seen(&admin).await[2],
+        "bob|idle in transaction|127.0.0.1|BEGIN; UPDATE t SET n = 4242"
+    );
+    assert_eq!(outcome(&ann, "EXPLAIN ANALYZE DELETE FROM t").await, "42501");
+    let stop = |how: &str, role: &str| {
+        format!(
+            "SELECT pg_{how}_backend(pid) FROM pg_stat_activity WHERE usename = '{role}' AND pid <> pg_backend_pid()"
+        )
+    };
+    for (how, role) in [("cancel", "bob"), ("terminate", "bob"), ("terminate", "tributary")] {
+        assert_eq!(outcome(&ann, &stop(how, role)).await, "42501");
+    }
+    admin.batch_execute("SET ROLE ann").await.unwrap();
+    assert_eq!(outcome(&admin, &stop("terminate", "bob")).await, "42501");
+    admin.batch_execute("RESET ROLE").await.unwrap();
+    assert_eq!(outcome(&bob, "SELECT 1").await, "ok");
+    assert_eq!(outcome(&ann, &stop("terminate", "ann")).await, "ok");
+    assert_ne!(outcome(&other_ann, "SELECT 1").await, "ok");
+    assert_eq!(outcome(&admin, &stop("terminate", "bob")).await, "ok");
+    assert_eq!(outcome(&admin, "UPDATE t SET n = 1").await, "ok");
+}

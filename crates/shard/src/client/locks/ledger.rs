@@ -121,6 +121,20 @@ impl Ledger {
         std::mem::take(&mut self.session).into_keys().collect()
     }
 
+    /// Visits all that it holds, but of each table's rows only the first.
+    pub fn outline(&self, mut visit: impl FnMut(&LockName, Modes)) {
+        self.session.keys().for_each(|lock| visit(&lock.name, lock.modes));
+        let mut rest = self.transaction.range::<LockName, _>(..);
+        while let Some((name, modes)) = rest.next() {
+            visit(name, *modes);
+            if let Space::Table(table) = name.space()
+                && *name < LockName::table(table)
+            {
+                rest = self.transaction.range(LockName::table(table)..);
+            }
+        }
+    }
+
     fn modes_of(&self, name: &LockName) -> Modes {
         self.transaction.get(name).copied().unwrap_or_default()
     }

@@ -3,6 +3,7 @@
 //! Invariant: whatever has been asked for is either entered in the ledger or released, even if the
 //! call that asked is dropped.
 
+mod listing;
 mod tables;
 mod takeover;
 
@@ -22,6 +23,7 @@ use tributary_epoch::{ClusterTime, Epoch, Position, ShardId};
 use tributary_host::Bug;
 use tributary_schema::{Catalog, TableMode};
 
+pub use self::listing::{Listed, ListedWait, Locked};
 pub use self::takeover::Takeover;
 use super::deadlock;
 use super::ledger::{Ledger, LockMark};

@@ -18,5 +18,5 @@ mod tenancy;
 
 pub(super) use self::inquiry::answer_inquiries;
 pub use self::ledger::LockMark;
-pub use self::locker::{Locker, Released, Takeover};
+pub use self::locker::{Listed, ListedWait, Locked, Locker, Released, Takeover};
 pub(super) use self::tenancies::Tenancies;

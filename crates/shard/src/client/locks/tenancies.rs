@@ -306,6 +306,19 @@ impl Tenancies {
         waits.filter(|it| lockers.contains(&it.locker)).map(|it| (it.locker, it.since)).collect()
     }
 
+    /// Asks the leaders about every wait. That of a whole table may come once for each shard.
+    pub(super) fn explain_waits(self: &Arc<Self>) -> Vec<(Ask, Awaited<'_>)> {
+        let mut state = self.state();
+        let waits =
+            state.by_site.iter().flat_map(|(site, it)| it.waits().map(|it| (*site, it.clone())));
+        let waits = Vec::from_iter(waits);
+        let explain = |(site, wait): (Site, Ask)| {
+            let (party, since) = (Party { number: wait.locker, ..Party::default() }, wait.since);
+            (wait, self.send(&mut state, site, &party, (Question::Explain, since)))
+        };
+        waits.into_iter().map(explain).collect()
+    }
+
     /// The least of what `look` finds in any tenancy.
     pub(super) fn least<T: Ord>(&self, look: impl Fn(&Tenancy) -> Option<T>) -> Option<T> {
         self.state.lock().by_site.values().filter_map(look).min()

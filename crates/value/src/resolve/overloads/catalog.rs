@@ -5,7 +5,9 @@
 use super::{Recipe, Table};
 use crate::Type::*;
 use crate::function::ArrayOp;
-use crate::{AmbientCall, CatalogCall, Element, Expr, Function, Named, Securable, Value};
+use crate::{
+    AmbientCall, CatalogCall, Element, Expr, Function, Measure, Named, Securable, Signal, Value,
+};
 
 impl From<CatalogCall> for Recipe {
     fn from(call: CatalogCall) -> Recipe {
@@ -22,6 +24,14 @@ fn format_type(mut args: Vec<Expr>) -> Expr {
     let modifier = Expr::Coalesce(vec![args.remove(1), int(-1)]);
     args.push(modifier);
     Expr::Call(Function::Ambient(AmbientCall::Catalog(CatalogCall::FormatType)), args)
+}
+
+/// A sum of sizes is a `numeric`.
+fn pretty_numeric(mut args: Vec<Expr>) -> Expr {
+    let input = Box::new(args.remove(0));
+    let whole = Expr::Cast { input, from: Numeric, to: Int8, modifier: -1, explicit: true };
+    let pretty = Function::Ambient(AmbientCall::Catalog(CatalogCall::SizePretty));
+    Expr::Call(pretty, vec![whole])
 }
 
 fn setting(name: &'static str) -> Expr {
@@ -80,8 +90,25 @@ impl Table<'_> {
         self.add("quote_literal", &[Text], Text, QuoteLiteral);
         self.add("session_user", &[], Name, Recipe::Custom(|_| setting("session_authorization")));
         self.privileges();
+        self.operators_functions();
         self.absent_objects();
         self.vector_functions();
+    }
+
+    fn operators_functions(&mut self) {
+        use AmbientCall::Size;
+        let relation = &[Reg(Named::Relation)];
+        self.add("pg_blocking_pids", &[Int4], Array(Element::Int4), AmbientCall::BlockingPids);
+        self.add("pg_cancel_backend", &[Int4], Bool, AmbientCall::Signal(Signal::Cancel));
+        self.add("pg_terminate_backend", &[Int4], Bool, AmbientCall::Signal(Signal::Terminate));
+        self.add("pg_relation_size pg_table_size", relation, Int8, Size(Measure::Relation));
+        self.add("pg_indexes_size", relation, Int8, Size(Measure::Indexes));
+        self.add("pg_total_relation_size", relation, Int8, Size(Measure::Total));
+        for database in [Name, Oid] {
+            self.add("pg_database_size", &[database], Int8, Size(Measure::Database));
+        }
+        self.add("pg_size_pretty", &[Int8], Text, CatalogCall::SizePretty);
+        self.add("pg_size_pretty", &[Numeric], Text, Recipe::Custom(pretty_numeric));
     }
 
     fn privileges(&mut self) {
