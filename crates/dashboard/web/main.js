@@ -166,6 +166,7 @@ function drawQueries({ hotKeys, queries }) {
     Calls: (it) => count(it.calls),
     Spent: (it) => seconds(it.spent),
     Saved: (it) => seconds(it.saved),
+    Cost: (it) => seconds(it.cost),
   };
   fill("queries", null, table(queries, queryColumns, "Every query has been served by a cache."));
 }

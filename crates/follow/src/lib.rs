@@ -51,7 +51,7 @@ pub use caches::{Candidate, WantedQueries, tables_of};
 pub use catalog::{begin, still_serves};
 pub use exact::{Admitted, Origin, admit, check_names, is_array_of_enum};
 pub use extensions::{LIBRARIES, objection as objection_to_extensions};
-pub use freshness::{Floor, Freshness, LEASE, LocalTime, Reading};
+pub use freshness::{Entry, Floor, Freshness, LEASE, LocalTime, Reading};
 pub use inclusion::{NOTHING_INCLUDED, admits_any};
 pub use messages::{Bulletin, Choices, Merges, Need, Progress, Status, TableStatus};
 pub use senders::sender_of;

@@ -23,7 +23,7 @@ requests! {
     AskMerges("follow.merges", Data) -> Merges;
     Listen("follow.listen", Data) -> Bulletin;
     Savings("follow.savings", Data) -> ();
-    Traffic("follow.traffic", Data) -> ();
+    Traffic("follow.traffic", Data) -> bool;
     AskReport("follow.report", Data) -> Report;
     Start("follow.start", Data) -> SqlResult<Vec<String>>;
     Stop("follow.stop", Data) -> SqlResult<Vec<String>>;
@@ -111,12 +111,25 @@ pub struct Bulletin {
 #[derive(Serialize, Deserialize)]
 pub struct Savings(pub BTreeMap<u32, Duration>);
 
-/// How many relayed results and cached reads a node has lately had a second.
+/// How many relayed results and cached reads a node has lately had a second. The answer is whether the
+/// automatic caches rest.
 #[derive(Serialize, Deserialize)]
 pub struct Traffic {
     pub node: NodeId,
     pub results: f64,
     pub hits: f64,
+    pub takings: Takings,
+}
+
+/// What a node's automatic caches and kept results have saved and cost since it last told, in seconds.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Takings {
+    pub saved: f64,
+    pub asked: f64,
+    pub waited: f64,
+    /// What its relayed reads have taken.
+    pub relayed: f64,
+    pub is_warming: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -4,14 +4,15 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use tributary_host::{Counter, requests};
 use tributary_schema::CacheId;
 
@@ -25,8 +26,10 @@ const MAX_SHAPE_BYTES: usize = 16 << 10;
 const MOST_SAMPLED: usize = 512;
 /// More than share an application's queries.
 const MOST_SENDERS: usize = 32;
-/// A shape is judged once it has had so many locks, which take PostgreSQL under a tenth of a second in all.
-const TIMED_LOCKS: u32 = 256;
+/// Transactions are judged by so many locks, which take PostgreSQL a few hundredths of a second in all.
+const JUDGED_LOCKS: u32 = 256;
+/// Those that lose are tried again after this long.
+const RETRIAL: Duration = Duration::from_secs(60);
 /// A node that takes longer is left out.
 const PEER_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -69,8 +72,10 @@ pub struct Usage {
     /// Calls that a kept result answered, and why none is kept.
     pub kept: u64,
     pub unkept: Option<String>,
-    /// How long PostgreSQL took over what it was asked so that those could be answered.
+    /// What it has cost PostgreSQL that those could be answered: locks, checks of rights, fills and barriers.
     pub overhead: Duration,
+    /// The least that PostgreSQL has taken over the query itself.
+    pub least: Option<Duration>,
     /// Whether any one node has seen different arguments.
     pub is_varied: bool,
     /// In front of a PostgreSQL, the first logins to have sent it, each with what last hindered it.
@@ -100,6 +105,7 @@ impl Usage {
         self.hindered.add(other.hindered);
         (self.cached, self.kept) = (self.cached + other.cached, self.kept + other.kept);
         self.overhead += other.overhead;
+        self.least = self.least.into_iter().chain(other.least).min();
         self.cache = self.cache.max(other.cache);
         self.unkept = other.unkept.or(self.unkept.take());
         self.delay = other.delay.or(self.delay.take());
@@ -129,6 +135,12 @@ impl Usage {
     pub fn mean_time(&self) -> Option<Duration> {
         let calls = self.calls() - self.hits();
         (calls > 0).then(|| self.spent().div_f64(calls as f64))
+    }
+
+    /// What a hit saves. The least time says that on a busy machine too. The mean is for a shape that is costly only
+    /// with some arguments.
+    pub fn price(&self) -> Option<Duration> {
+        Some(self.least?.max(self.mean_time()? / 4))
     }
 
     /// What so many `hits` have spared PostgreSQL, if each would have taken it this `time`.
@@ -171,6 +183,8 @@ pub struct Account {
     kept: LazyLock<Counter>,
     /// Zero is no cache's id.
     cache: AtomicU32,
+    /// Its [price](Usage::price) in nanoseconds, or zero.
+    price: AtomicU64,
     /// Most shapes have no other, so a hit seldom takes the lock.
     first_sender: OnceLock<String>,
     notes: Mutex<Notes>,
@@ -184,24 +198,25 @@ struct Notes {
     /// The hashes of the arguments seen that start with `thinning` zeros: one in two to that power.
     sample: BTreeSet<u64>,
     thinning: u32,
-    /// How often PostgreSQL was asked for its locks so that it could be answered in a transaction, and the least that took.
-    locks: (u32, Duration),
-    /// The least that PostgreSQL has taken over the query itself.
-    least: Option<Duration>,
+    blocks: Blocks,
 }
 
-impl Notes {
-    fn note_time(&mut self, time: Duration) -> &mut Notes {
-        self.least = Some(self.least.map_or(time, |least| least.min(time)));
-        self
-    }
+/// The latest transactions in which it was the first read to be served.
+#[derive(Default)]
+struct Blocks {
+    locks: u32,
+    cost: Duration,
+    /// By all their hits.
+    saved: Duration,
+    /// When they were last found not to pay.
+    lost: Option<Instant>,
 }
 
 impl Account {
     /// For a call that lacked a cache. `arguments` is a hash of all that tells it from others of its shape.
     pub fn note_uncached(&self, arguments: u64, time: Duration, bytes: usize) {
         let mut notes = self.notes.lock();
-        let Notes { usage, sample, thinning, .. } = notes.note_time(time);
+        let Notes { usage, sample, thinning, .. } = &mut *notes;
         sample.extend((arguments.leading_zeros() >= *thinning).then_some(arguments));
         if sample.len() > MOST_SAMPLED {
             *thinning += 1;
@@ -211,14 +226,26 @@ impl Account {
         cost.add(Cost { calls: 1, time, bytes: bytes as u64, keys: 0 });
         cost.keys = ((sample.len() as u64) << *thinning).clamp(cost.keys, cost.calls);
         usage.is_varied = cost.keys > 1;
+        self.note_time(usage, time);
+    }
+
+    fn note_time(&self, usage: &mut Usage, time: Duration) {
+        usage.least = Some(usage.least.map_or(time, |least| least.min(time)));
+        self.price.store(usage.price().unwrap_or_default().as_nanos() as u64, Relaxed);
+    }
+
+    /// `None` if PostgreSQL has not been timed on it from this node.
+    #[inline]
+    pub fn price(&self) -> Option<Duration> {
+        Some(Duration::from_nanos(self.price.load(Relaxed))).filter(|it| !it.is_zero())
     }
 
     /// For a call that no cache could have answered, for this `reason`.
     pub fn note_hindered(&self, sender: &str, reason: &str, time: Duration) {
         self.note_sender(sender);
-        let mut notes = self.notes.lock();
-        let usage = &mut notes.note_time(time).usage;
+        let usage = &mut self.notes.lock().usage;
         usage.hindered.add(Cost { calls: 1, time, ..Cost::default() });
+        self.note_time(usage, time);
         if let Some(known) = usage.senders.get_mut(sender) {
             reason.clone_into(known.get_or_insert_default());
         }
@@ -268,24 +295,30 @@ impl Account {
         self.notes.lock().usage.mean_time()
     }
 
-    /// For a hit. What is far beyond the query's own time was a wait, as for a lock, which the query would have had too.
+    /// For a hit.
     pub fn note_overhead(&self, time: Duration) {
-        let usage = &mut self.notes.lock().usage;
-        usage.overhead += usage.mean_time().map_or(Duration::ZERO, |usual| time.min(4 * usual));
+        self.notes.lock().usage.overhead += time;
     }
 
-    pub fn note_lock(&self, time: Duration) {
-        let (count, least) = &mut self.notes.lock().locks;
-        (*count, *least) =
-            (count.saturating_add(1), if *count == 0 { time } else { time.min(*least) });
+    /// For a lock that has cost this `time`, in a transaction whose first served read was of this shape.
+    pub fn note_lock_in_block(&self, time: Duration) {
+        let blocks = &mut self.notes.lock().blocks;
+        if blocks.locks == JUDGED_LOCKS {
+            let lost = (blocks.saved < 2 * blocks.cost).then(Instant::now);
+            *blocks = Blocks { lost, ..Blocks::default() };
+        }
+        (blocks.locks, blocks.cost) = (blocks.locks + 1, blocks.cost + time);
     }
 
-    /// Whether it costs PostgreSQL less than its locks do, and then the wait for the caches, which takes about as much again.
-    /// The least times say that on a busy machine too. The mean is for a shape that is costly only with some arguments.
+    /// The same for a hit, which has saved it.
+    pub fn note_hit_in_block(&self, time: Duration) {
+        self.notes.lock().blocks.saved += time;
+    }
+
+    /// Whether such transactions have lately saved less than twice what their locks cost. They are judged whole,
+    /// since a read that is relayed among hits is held, which costs more than its lock would.
     pub fn is_cheaper_than_locking(&self) -> bool {
-        let Notes { usage, locks: (count, lock), least, .. } = &*self.notes.lock();
-        let is_cheap = |(least, mean)| least < 2 * *lock && mean < 8 * *lock;
-        *count >= TIMED_LOCKS && least.zip(usage.mean_time()).is_some_and(is_cheap)
+        self.notes.lock().blocks.lost.is_some_and(|it| it.elapsed() < RETRIAL)
     }
 
     /// `None` if there is nothing to tell.
@@ -392,7 +425,21 @@ mod tests {
         };
         assert_eq!(saving(&[1, 0, 0], AskUsage::News), millis(5));
         assert_eq!(saving(&[3, 3], AskUsage::News), millis(0));
-        // A wait for a lock counts as four queries.
-        assert_eq!(saving(&[0, 0, 0, 5000], AskUsage::All), millis(18 - 7 - 8));
+        assert_eq!(saving(&[0, 0, 0, 1], AskUsage::All), millis(18 - 7 - 1));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_cheap_read_is_served_in_transactions_that_pay_as_a_whole() {
+        let (account, micros) = (Account::default(), Duration::from_micros);
+        let is_relayed_after = |savings: &[u64]| {
+            for saved in savings.iter().cycle().take(2 * JUDGED_LOCKS as usize + 1) {
+                account.note_lock_in_block(micros(50));
+                account.note_hit_in_block(micros(*saved));
+            }
+            account.is_cheaper_than_locking()
+        };
+        assert!(!is_relayed_after(&[60, 400]) && is_relayed_after(&[60, 90]));
+        tokio::time::advance(RETRIAL).await;
+        assert!(!account.is_cheaper_than_locking());
     }
 }

@@ -268,6 +268,11 @@ impl Prepared {
         })
     }
 
+    /// Of those that match it.
+    pub fn cache_names(&self) -> impl Iterator<Item = &str> {
+        self.caches.iter().map(|it| &*it.cache.name)
+    }
+
     pub fn matches_a_cache(&self) -> bool {
         !self.caches.is_empty()
     }

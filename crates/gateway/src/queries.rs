@@ -33,6 +33,7 @@ pub struct QueryReport {
     /// In seconds.
     pub spent: f64,
     pub saved: f64,
+    pub cost: f64,
     pub reason: Option<String>,
     pub suggestion: Option<String>,
 }
@@ -68,6 +69,18 @@ pub fn report_queries<'a>(
     ranked.map(move |(shape, usage)| {
         describe(shape, &usage, catalog, adviser.as_mut().filter(|_| began.elapsed() < PLANNING))
     })
+}
+
+/// What its hits would have taken without a cache.
+pub fn saved(usage: &Usage, catalog: &Catalog) -> Duration {
+    let time = match &catalog.upstream {
+        None => usage.mean_time(),
+        Some(upstream) => usage.price().or_else(|| {
+            let wanted = upstream.caches.get(&catalog.caches.get(&usage.cache?)?.name)?;
+            Some(wanted.motive.as_ref()?.mean_time)
+        }),
+    };
+    time.unwrap_or_default().mul_f64(usage.hits() as f64)
 }
 
 fn describe(
@@ -114,15 +127,14 @@ fn describe(
     let mut reasons = Vec::from_iter(obstacle.or(hindrance).or(delay.map(String::from)));
     let unkept = usage.unkept.as_ref().filter(|_| served_by == "postgres");
     reasons.extend(unkept.map(|why| format!("its results are not kept: {why}")));
-    let motive = cache.as_ref().and_then(wanted).and_then(|it| it.motive.as_ref());
-    let mean_time = usage.mean_time().or(motive.map(|it| it.mean_time)).unwrap_or_default();
     QueryReport {
         served_by,
         cache,
         calls: usage.calls(),
         hits: usage.hits(),
         spent: usage.spent().as_secs_f64(),
-        saved: usage.saving(usage.hits(), mean_time).as_secs_f64(),
+        saved: saved(usage, catalog).as_secs_f64(),
+        cost: usage.overhead.as_secs_f64(),
         reason: (!reasons.is_empty()).then(|| reasons.join("; ")),
         suggestion: proposal.map(|it| it.statement(&query)),
         query,

@@ -55,6 +55,10 @@ const MAX_WANTED: usize = 1024;
 /// While an application warms up, its first reads of many tables fall within this.
 const WATCHING_PAUSE: Duration = Duration::from_millis(500);
 const REVIEW_PERIOD: Duration = Duration::from_secs(1);
+/// A node is warming up while each review finds one part in so many more results than it has lately had.
+const GROWTH: usize = 50;
+/// That number falls by one part in so many at each review, so that results which keep ending are no growth.
+const FORGETTING: usize = 200;
 
 /// One node's kept results.
 pub struct Keeper {
@@ -131,6 +135,7 @@ impl Keeper {
     /// Frees what a migration has outdated, and tells the follower what has been saved. It never ends.
     async fn review(&self, cluster: &Cluster, follow: &Follow) {
         _ = cluster.watch_schema().wait_for(|it| it.catalog.upstream.is_some()).await;
+        let mut most = 0;
         loop {
             sleep(REVIEW_PERIOD).await;
             let (catalog, none) = (cluster.catalog(), Watchlist::default());
@@ -138,6 +143,9 @@ impl Keeper {
             let (standing, savings) = self.shapes.review(catalog.version, list);
             self.store.write().0.keep_only(&standing);
             self.report(&self.store.read().0);
+            let count = self.store.read().0.len();
+            follow.freshness().set_warming(count > most + most / GROWTH);
+            most = count.max(most - most / FORGETTING);
             follow.report_savings(savings).await;
         }
     }

@@ -29,6 +29,8 @@ pub enum Verdict {
     /// Until these relations are all watched.
     Await(Vec<u32>),
     Refuse(String),
+    /// It runs no code of the database's own, but one of its relations cannot be watched.
+    Unwatched(String),
     /// PostgreSQL cannot read it with stand-ins for its literals.
     NeedsLiterals,
     /// It is being studied, or that has failed.
@@ -39,7 +41,7 @@ impl Verdict {
     /// Why no result is kept under it.
     pub fn objection(&self) -> &str {
         match self {
-            Verdict::Refuse(why) => why,
+            Verdict::Refuse(why) | Verdict::Unwatched(why) => why,
             Verdict::Await(_) => "its tables are not watched yet",
             _ => "PostgreSQL has yet to say what it reads",
         }
@@ -93,7 +95,9 @@ impl Shape {
                 _ => None,
             };
             if let Some(why) = basis.relations.values().find_map(refusal) {
-                verdict = Verdict::Refuse(why);
+                // Only for these would a change end the verdict.
+                let is_whole = basis.relations.len() == recipe.relations.len();
+                verdict = if is_whole { Verdict::Unwatched(why) } else { Verdict::Refuse(why) };
             } else if basis.relations.len() < recipe.relations.len() || list.meanings.is_empty() {
                 verdict = Verdict::Await(recipe.relations.clone());
             } else if !recipe.is_keyed {

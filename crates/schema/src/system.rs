@@ -42,11 +42,11 @@ relations! {
     "tributary.caches" = 15100 {
         name: Text, state: Text, keys: Int8, bytes: Int8, hits: Int8, misses: Int8,
         hit_rate: Float8, lag_seconds: Float8, query: Text, saved_ms: Float8, upkeep_ms: Float8,
-        warning: Text,
+        warning: Text, cost_ms: Float8,
     }
     "tributary.queries" = 15101 {
         query: Text, served_by: Text, cache: Text, calls: Int8, hits: Int8, spent_ms: Float8,
-        saved_ms: Float8, reason: Text, suggestion: Text,
+        saved_ms: Float8, reason: Text, suggestion: Text, cost_ms: Float8,
     }
     "tributary.sizes" = 15102 {
         name: Text, kind: Text, bytes: Int8, rows: Int8,

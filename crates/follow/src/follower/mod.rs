@@ -45,7 +45,7 @@ use tributary_value::{SqlError, SqlState};
 
 pub(crate) use self::publishing::outlast_clients;
 pub(crate) use self::start::{drop_slot, free_slot};
-use crate::freshness::{LEASE, Scales};
+use crate::freshness::{Balance, LEASE, Scales};
 use crate::messages::{AskMerges, AskReport, Barrier, Glance, Listen, Report, Savings, Traffic};
 use crate::{Follow, Node, catalog, failover, follower_of, until_following, upstream_mut};
 
@@ -71,6 +71,7 @@ pub struct Desk {
     looked: Mutex<Option<Instant>>,
     takings: thrift::Takings,
     scales: Mutex<Scales>,
+    balance: Mutex<Balance>,
     renewals: labels::Renewals,
     pace: pace::Pace,
     /// How often PostgreSQL has failed to send the stream since the position last moved.
@@ -146,8 +147,11 @@ pub fn answer_peers(node: &Arc<Node>) {
     let follower = node.clone();
     node.host.on_request(move |_, traffic: Traffic, responder| {
         let do_hits_wait = follower.cluster.catalog().do_hits_wait();
-        follower.desk.scales.lock().weigh(traffic, do_hits_wait, Instant::now());
-        responder.reply(());
+        let is_resting = follower.desk.balance.lock().enter(&traffic.takings, Instant::now());
+        let mut scales = follower.desk.scales.lock();
+        scales.is_resting = is_resting;
+        scales.weigh(traffic, do_hits_wait, Instant::now());
+        responder.reply(is_resting);
     });
     let follower = node.clone();
     node.host.on_request(move |_, AskMerges, responder| {

@@ -117,15 +117,17 @@ impl Freshness {
         // A table that had new commits is likely to have more.
         let is_busy =
             self.0.announcements.last.borrow().1.as_ref().is_some_and(|it| reading.is_pending(it));
-        let announced = self.ask_above(floor, reading);
+        let (began, announced) = (self.now(), self.ask_above(floor, reading));
         let barrier = self.barrier(Need::Tables);
-        if is_busy {
-            return tokio::select! { biased; Some(epoch) = announced => epoch, epoch = barrier => epoch };
-        }
-        match announced.await {
-            Some(epoch) => epoch,
-            None => barrier.await,
-        }
+        let epoch = if is_busy {
+            tokio::select! { biased; Some(epoch) = announced => epoch, epoch = barrier => epoch }
+        } else if let Some(epoch) = announced.await {
+            epoch
+        } else {
+            barrier.await
+        };
+        self.note_wait(began);
+        epoch
     }
 
     /// It never ends.

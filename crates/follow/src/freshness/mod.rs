@@ -13,6 +13,7 @@
 //! Invariant: all that was committed upstream before `covered` is visible at `epoch`, which is settled.
 
 mod absence;
+mod balance;
 mod floor;
 mod hearing;
 mod orphans;
@@ -35,6 +36,9 @@ use tributary_value::SqlState;
 
 use self::absence::Absence;
 pub(crate) use self::absence::FOLLOWERS_AGE;
+pub(crate) use self::balance::Balance;
+pub use self::balance::Entry;
+use self::balance::Till;
 use self::floor::Announcements;
 pub use self::floor::{Floor, Reading};
 use self::register::Register;
@@ -95,6 +99,7 @@ struct Inner {
     absence: Absence,
     register: Register,
     counts: Counts,
+    till: Till,
     held: Counter,
     orphans: Counter,
     is_left_behind: AtomicBool,
@@ -113,6 +118,7 @@ impl Freshness {
                 "tributary_follow_orphans_total",
                 "News of any node's clients that left before a reply.",
             ),
+            till: Till::new(&host),
             host,
             cluster,
             started: Instant::now(),
@@ -227,6 +233,7 @@ impl Freshness {
     /// lease has ended, or because there is no cache.
     pub async fn await_everywhere(&self, need: Need) {
         self.0.held.increment();
+        let began = self.now();
         let cacheless = async {
             while self.may_hide_commits() && !self.0.absence.has_outlasted_leases(self.now()) {
                 sleep(RETRY).await;
@@ -238,6 +245,7 @@ impl Freshness {
             () = self.until_no_lease_is_held() => {}
             () = cacheless => {}
         }
+        self.note_wait(began);
     }
 
     /// Returns a settled epoch that shows what has been committed by now, which may be never.

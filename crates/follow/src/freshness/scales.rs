@@ -11,6 +11,7 @@
 //! Invariant: the counts here only choose. No answer rests on them.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tokio::time::{Instant, sleep};
 use tributary_epoch::NodeId;
@@ -43,6 +44,8 @@ pub struct Scales {
     nodes: BTreeMap<NodeId, (Instant, Traffic)>,
     /// How many more waits there have lately been than the other way would have had, weighed by the odds.
     regret: f64,
+    /// Whether the automatic caches [rest](super::balance), so that few hits are to come.
+    pub is_resting: bool,
 }
 
 impl Scales {
@@ -55,7 +58,8 @@ impl Scales {
             true => ODDS * hits - 2.0 * results,
             false => results - ODDS * hits,
         };
-        let (borne, credit) = if do_hits_wait { (0.0, 0.0) } else { (BEARABLE, MOST_CREDIT) };
+        let is_favoured = !do_hits_wait && !self.is_resting;
+        let (borne, credit) = if is_favoured { (BEARABLE, MOST_CREDIT) } else { (0.0, 0.0) };
         let (excess, seconds) =
             (self.nodes.values().map(excess).sum::<f64>(), passed.as_secs_f64());
         // What is borne earns no credit.
@@ -98,11 +102,14 @@ impl Freshness {
 
     /// It never ends.
     pub(super) async fn tell_traffic(&self) {
-        let Inner { host, cluster, counts, .. } = &*self.0;
+        let Inner { host, cluster, counts, till, .. } = &*self.0;
         let help = "1 while cached reads wait for PostgreSQL's commits, so that relayed statements need not.";
         let gauge = host.metrics().gauge("tributary_follow_hits_wait", help);
         let read = || (Instant::now(), [&counts.results, &counts.hits].map(Counter::get));
-        let mut last = read();
+        let help =
+            "1 while automatic caches and kept results rest, since they cost more than they saved.";
+        let resting = host.metrics().gauge("tributary_follow_resting", help);
+        let (mut last, mut told) = (read(), [0; 4]);
         loop {
             sleep(RENEWAL / 2).await;
             gauge.set(cluster.catalog().do_hits_wait().into());
@@ -114,10 +121,14 @@ impl Freshness {
                 true => (0.0, CHANGE / ODDS / 2.0),
                 false => (CHANGE, 0.0),
             };
-            if self.has_caches() {
-                let traffic = Traffic { node: cluster.node_id(), results, hits };
-                self.ask_follower(traffic, RENEWAL).await;
-            }
+            let takings = till.takings(&mut told);
+            let traffic = Traffic { node: cluster.node_id(), results, hits, takings };
+            let is_resting = match self.has_caches() {
+                true => self.ask_follower(traffic, RENEWAL).await.unwrap_or(self.is_resting()),
+                false => false,
+            };
+            till.is_resting.store(is_resting, Relaxed);
+            resting.set(is_resting.into());
         }
     }
 }
@@ -133,7 +144,9 @@ mod tests {
             let node = turn % nodes.len() as u32;
             let (results, hits) = nodes[node as usize];
             let now = start + RENEWAL * turn / nodes.len() as u32;
-            scales.weigh(Traffic { node: NodeId(node), results, hits }, do_hits_wait, now);
+            let traffic =
+                Traffic { node: NodeId(node), results, hits, takings: Default::default() };
+            scales.weigh(traffic, do_hits_wait, now);
             scales.tip()
         })
     }

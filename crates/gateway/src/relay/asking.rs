@@ -6,7 +6,6 @@
 use std::future::poll_fn;
 
 use bytes::BytesMut;
-use tokio::time::Instant;
 use tributary_upstream::{Message, Rows, put_message};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
@@ -48,9 +47,7 @@ impl<C: Client> RelayedSession<'_, C> {
         aside: &mut BytesMut,
     ) -> Result<SqlResult<Rows>, Ended> {
         if !self.talk.in_upstream_block() || self.talk.status() == b'E' {
-            let (began, answer) = (Instant::now(), self.ask(sql, aside).await);
-            self.reader.overhead += began.elapsed();
-            return answer;
+            return self.ask(sql, aside).await;
         }
         self.inquire_after(&[], sql, aside).await
     }
@@ -65,8 +62,7 @@ impl<C: Client> RelayedSession<'_, C> {
         conversation::put_own_statement(&mut self.talk.to_send, SAVE.as_bytes());
         self.talk.to_send.extend_from_slice(messages);
         conversation::put_own_statement(&mut self.talk.to_send, sql.as_bytes());
-        let (began, answer) = (Instant::now(), self.ask(RELEASE, aside).await?);
-        self.reader.overhead += began.elapsed();
+        let answer = self.ask(RELEASE, aside).await?;
         if self.talk.status() == b'E' {
             conversation::close_own_portal(&mut self.talk.to_send);
             conversation::put_own_statement(&mut self.talk.to_send, UNDO.as_bytes());

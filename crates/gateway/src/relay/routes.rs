@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
 use parking_lot::RwLock;
@@ -13,7 +14,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use tributary_follow::{Admitted, tables_of};
 use tributary_schema::{Aggregate, AggregateFunction, Catalog, Field, Query, Rel};
 use tributary_sql::{Parsed, Statement};
-use tributary_upstream::Message;
+use tributary_upstream::{Message, identifier};
 use tributary_value::planning::{self, Limits};
 use tributary_value::resolve::postgres::{self, Kind};
 use tributary_value::wire::Format;
@@ -59,6 +60,10 @@ pub struct Cached {
     pub prepared: Prepared,
     pub admitted: Admitted,
     pub tables: Vec<u32>,
+    /// Theirs, in SQL.
+    pub names: Vec<String>,
+    /// What PostgreSQL took over it before it got an automatic cache. `None` if its cache was asked for.
+    pub usual: Option<Duration>,
     /// Whether it needs no index but their primary keys.
     pub goes_by_key: bool,
     /// Those whose names are in its text, and that it may therefore cast to.
@@ -164,6 +169,10 @@ impl Route {
         self.account.get_or_init(|| shared.ledger.account(&self.shape))
     }
 
+    pub fn is_asked_for(&self) -> bool {
+        self.cached.as_ref().is_some_and(|it| it.usual.is_none())
+    }
+
     pub fn is_of(&self, definition: &[u8]) -> bool {
         *self.definition == *definition
     }
@@ -220,6 +229,9 @@ impl Cached {
         let prints_intervals = stored.any(|column| is_interval(column.ty))
             || query.columns.iter().any(|field| is_interval(field.ty))
             || prepared.spells_interval;
+        let names = tables.iter().map(|name| format!("public.{}", identifier(name))).collect();
+        let motives = prepared.cache_names().map(|name| upstream.caches.get(name)?.motive.as_ref());
+        let usual = motives.map(|it| Some(it?.mean_time)).min().flatten();
         let (tables, reads_dates) =
             (followed.iter().map(|it| it.relation.oid).collect(), reads_dates(query));
         let has_date_literal = mentions(query, &is_date_literal);
@@ -233,6 +245,8 @@ impl Cached {
             prepared,
             admitted,
             tables,
+            names,
+            usual,
             named_enums,
             prints_intervals,
             reads_dates,

@@ -16,7 +16,7 @@ use super::{Call, settings};
 use crate::Shared;
 use crate::advice::{self, Adviser, Verdict};
 use crate::codec::{Output, Tag};
-use crate::ledger::{AskUsage, Usage, Usages};
+use crate::ledger::{self, AskUsage, Usage, Usages};
 use crate::prepared;
 use crate::queries::{self, QueryReport, Viewer};
 
@@ -143,6 +143,7 @@ fn query_row(it: QueryReport) -> Row {
         rounded(it.saved * 1000.0),
         it.reason.into(),
         it.suggestion.into(),
+        rounded(it.cost * 1000.0),
     ]
 }
 
@@ -211,7 +212,18 @@ impl Reports<'_> {
     async fn show_caches(&mut self, catalog: &Catalog) -> SqlResult<Vec<Row>> {
         let (cluster, views) = (&self.shared.cluster, &self.shared.views);
         let stats = self.caller.canceller.guard(views.stats()).await?;
+        // In front of a PostgreSQL, it is that server's time that counts.
+        let usages = match catalog.upstream {
+            Some(_) => {
+                Some(self.caller.canceller.guard(ledger::gather(self.shared, AskUsage::All)).await?)
+            }
+            None => None,
+        };
         let rows = catalog.caches.values().map(|cache| {
+            let sum = |time: &dyn Fn(&Usage) -> Duration| {
+                let its = usages.as_ref()?.values().filter(|it| it.cache == Some(cache.id));
+                Some(millis(its.map(time).sum()))
+            };
             let stats = stats.get(&cache.id);
             let [keys, bytes, hits, misses] = stats.map_or([0; 4], |stats| {
                 [stats.keys as i64, stats.bytes as i64, stats.hits as i64, stats.misses as i64]
@@ -231,9 +243,11 @@ impl Reports<'_> {
                 rounded(hits as f64 / (hits + misses) as f64),
                 rounded(cluster.lag().as_secs_f64()),
                 wanted.map_or(Value::text(&cache.sql), |it| text_of(it, &self.caller.viewer)),
-                millis(stats.map(|stats| stats.saved).unwrap_or_default()),
+                sum(&|it| queries::saved(it, catalog))
+                    .unwrap_or(millis(stats.map(|stats| stats.saved).unwrap_or_default())),
                 millis(stats.map(|stats| stats.upkeep).unwrap_or_default()),
                 why.into(),
+                sum(&|it| it.overhead).unwrap_or(Value::Null),
             ]
         });
         Ok(rows.collect())

@@ -166,6 +166,7 @@ pub struct Batch {
     is_prompted: bool,
     is_skipping: bool,
     has_failed: bool,
+    may_be_denied: bool,
     has_said_commit: bool,
     has_said_rollback: bool,
     /// Whether a reply has acknowledged a commit, and nothing has been made to wait for it yet.
@@ -261,6 +262,11 @@ impl Batch {
         self.effects.reads || self.has_parsed_literal || self.may_have_run_replacement
     }
 
+    fn is_pure(&self) -> bool {
+        self.timed.as_ref().is_some_and(|it| it.is_pure)
+            && !(self.has_bound_name || self.has_failed)
+    }
+
     fn note_parsing(&mut self, parsing: Parsing) {
         self.has_parsed_literal |= parsing != Parsing::Nothing;
         self.ends_in_query |= parsing == Parsing::AsQuery;
@@ -275,6 +281,8 @@ pub struct Timed {
     pub waited: Duration,
     /// Whether its batch runs no other statement.
     pub is_alone: bool,
+    /// Whether it is also outside any transaction, and is known to run no code of the database's own.
+    pub is_pure: bool,
     /// A hash of its batch, which tells it from the same query with other arguments.
     pub arguments: u64,
     /// As in its [key](tributary_kept::Key), if its result might be kept.
@@ -297,6 +305,8 @@ pub struct Finished {
     /// What a rollback to a savepoint may have undone.
     pub undone: Effects,
     pub has_failed: bool,
+    /// Whether that was other than for a constraint or a conflict, and so could be for a lost right or name.
+    pub may_be_denied: bool,
     /// Whether an explicit transaction was committed.
     pub has_said_commit: bool,
     /// Whether it failed only because the witness may not be called.

@@ -14,7 +14,9 @@ impl Conversation {
     /// which it will be outside any transaction.
     pub fn awaits_only_queries(&self) -> bool {
         let only = self.batches.front().filter(|_| self.batches.len() == 1 && !self.in_block);
-        only.is_some_and(|it| it.end != End::Open && !it.has_more_than_queries && it.runs_code())
+        only.is_some_and(|it| {
+            it.end != End::Open && !it.has_more_than_queries && it.runs_code() && !it.is_pure()
+        })
     }
 
     /// Sends [`RECHECK`] behind such a batch.

@@ -75,7 +75,9 @@ impl Conversation {
         batch.has_early_commit |= matches!(tag, b'E' | b'N') && batch.effects.commits;
         match tag {
             b'E' => {
+                let is_of_rows = |it: &[u8]| it.starts_with(b"C23") || it.starts_with(b"C40");
                 batch.has_failed = true;
+                batch.may_be_denied |= !message[5..].split(|byte| *byte == 0).any(is_of_rows);
                 batch.is_skipping |= batch.unanswered > 0;
                 while self.batches[0].is_skipping && self.batches[0].end == End::Query {
                     self.extend_first();
@@ -136,7 +138,10 @@ impl Conversation {
         let has_said_rollback = batch.has_said_rollback;
         let is_void = has_only_failed || is_bare && has_said_rollback && !batch.has_said_commit;
         let is_only_queries = !batch.has_more_than_queries;
-        let Batch { effects, has_failed, has_said_commit, agreements, timed, .. } = batch;
+        let is_pure = batch.is_pure();
+        let Batch {
+            effects, has_failed, may_be_denied, has_said_commit, agreements, timed, ..
+        } = batch;
         for (name, route) in agreements.into_iter().filter(|_| !has_failed) {
             if let Some(statement) =
                 self.statements.get_mut(&name).filter(|it| route.is_of(&untraced(&it.definition)))
@@ -144,7 +149,8 @@ impl Conversation {
                 statement.agreed = Some(route);
             }
         }
-        let is_inert = self.block == Effects::default() && !self.is_unwitnessed && is_bare;
+        let is_inert =
+            self.block == Effects::default() && !self.is_unwitnessed && (is_bare || is_pure);
         self.set_status(status);
         let has_portals = self.in_block || !self.is_idle();
         self.is_portal_unfinished &= has_portals;
@@ -159,12 +165,13 @@ impl Conversation {
             true if effects.commits || has_said_commit => self.block,
             true => Effects::default(),
         };
-        self.may_have_freed |= runs_code || committed.reads || committed.writes;
+        self.may_have_freed |= !is_pure && (runs_code || committed.reads || committed.writes);
         Finished {
             effects,
             committed,
             undone: if has_said_rollback { self.block } else { Effects::default() },
             has_failed,
+            may_be_denied,
             has_said_commit,
             is_witness_refused,
             is_inert,

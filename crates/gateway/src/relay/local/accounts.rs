@@ -11,7 +11,6 @@ use tokio::time::Instant;
 use tributary_follow::sender_of;
 use tributary_upstream::INCARNATION;
 
-use crate::Account;
 use crate::codec::{Body, messages};
 use crate::relay::conversation::{Finished, Timed, put_own_statement};
 use crate::relay::login::parameters;
@@ -87,11 +86,18 @@ impl<C: Client> RelayedSession<'_, C> {
         let trial = self.reader.trial.take();
         let is_limited = || messages(batch).any(|it| it[0] == b'E' && !it.ends_with(&[0; 4]));
         let trial = trial.and_then(|it| it.in_batch(is_alone, is_limited()));
+        let is_alone = is_alone && names_one_statement(batch);
+        let is_pure = std::mem::take(&mut self.reader.is_pure)
+            && is_alone
+            && self.talk.is_idle()
+            && !self.talk.in_upstream_block()
+            && messages(batch).skip(1).all(|it| it[0] != b'P');
         (count(b"EQ") > 0).then(|| Timed {
+            is_pure,
             route,
             sent: Instant::now(),
             waited: self.reader.waiting_since.take().map(|it| it.elapsed()).unwrap_or_default(),
-            is_alone: is_alone && names_one_statement(batch),
+            is_alone,
             arguments,
             asked,
             trial,
@@ -117,15 +123,6 @@ impl<C: Client> RelayedSession<'_, C> {
         })
     }
 
-    /// The account of a hit, which pays for what PostgreSQL was asked on the way to it.
-    pub(super) fn charge<'r>(&mut self, route: &'r Route) -> &'r Account {
-        let account = route.account(self.shared());
-        if !self.reader.overhead.is_zero() {
-            account.note_overhead(std::mem::take(&mut self.reader.overhead));
-        }
-        account
-    }
-
     /// For the body of a `RowDescription` of PostgreSQL's.
     pub(in crate::relay) fn note_description(&mut self, body: &[u8]) {
         if let Some(route) = self.reader.undescribed.take() {
@@ -138,6 +135,7 @@ impl<C: Client> RelayedSession<'_, C> {
         self.reader.is_block_spoiled = self.talk.in_upstream_block()
             && (self.reader.is_block_spoiled || writes || isolates || alters_session);
         self.reader.undescribed = None;
+        self.reader.bill.opener.take_if(|_| !self.talk.in_upstream_block());
         if let Some(Timed { asked: Some(asked), sent, bytes, .. }) =
             finished.timed.as_ref().filter(|_| !finished.has_failed)
         {
@@ -147,6 +145,7 @@ impl<C: Client> RelayedSession<'_, C> {
             finished.timed.as_ref().filter(|_| finished.effects.reads && !finished.has_failed);
         let Some(Timed { route, sent, arguments, bytes, trial, .. }) = timed else { return };
         let account = route.account(self.shared());
+        self.freshness().enter_relayed(sent.elapsed());
         match self.hindrance(route, finished) {
             Some(reason) => account.note_hindered(&self.user, reason, sent.elapsed()),
             None => {
@@ -167,8 +166,8 @@ impl<C: Client> RelayedSession<'_, C> {
                 "its transaction has written, locked or set something, or is above READ COMMITTED",
             );
         }
-        if self.is_not_worth_a_lock(route, None) {
-            return Some("in a transaction, its locks would cost PostgreSQL more than it does");
+        if let Some(why) = self.why_wasteful(route, None) {
+            return Some(why);
         }
         let objection = self.reader.vetted.as_ref().filter(|it| it.version == route.version);
         let Some(cached) = &route.cached else {

@@ -11,12 +11,13 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use tokio::time::Instant;
 use tributary_follow::Floor;
+use tributary_value::SqlState;
 
-use super::{Attempt, Draft, OrRelay, Stop, require};
+use super::{Attempt, Draft, OrRelay, Stop, Toll, require};
 use crate::codec::{Body, messages};
 use crate::relay::asking::is_interruption;
 use crate::relay::conversation::{put_own_plan, put_own_statement};
-use crate::relay::routes::Route;
+use crate::relay::routes::{Cached, Route};
 use crate::relay::scan::Traits;
 use crate::relay::{Client, Ended, RelayedSession};
 
@@ -68,15 +69,6 @@ impl<C: Client> RelayedSession<'_, C> {
         Ok(())
     }
 
-    /// Whether a read that is known to need only these `relations` had better be left to its transaction.
-    pub(super) fn is_not_worth_a_lock(&self, route: &Route, relations: Option<&[u32]>) -> bool {
-        let is_locked = |all: &[u32]| all.iter().all(|oid| self.talk.locked.contains(oid));
-        self.talk.in_upstream_block()
-            && self.staleness().is_zero()
-            && !relations.is_some_and(is_locked)
-            && route.account(self.shared()).is_cheaper_than_locking()
-    }
-
     /// Whether a read of these `relations` has to [lock](Self::lock) them first.
     pub(super) fn must_lock(&self, relations: &[u32], draft: &Draft) -> Attempt<bool> {
         if draft.begin.as_ref().is_some_and(|begin| !begin.may_end) {
@@ -123,15 +115,51 @@ impl<C: Client> RelayedSession<'_, C> {
         if is_there { Ok(()) } else { Ok(self.lose_upstream().await?) }
     }
 
-    /// Has PostgreSQL plan a query, which locks its `relations` as running it would. The read must then show
-    /// what those who held the locks have committed.
+    /// Takes the locks that running a query would, of which those on these `relations` are sure.
     pub(super) async fn lock(
         &mut self,
-        route: &Route,
-        (definition, binding): (&[u8], Option<&[u8]>),
+        route: &Arc<Route>,
+        query: (&[u8], Option<&[u8]>),
         relations: &[u32],
+        names: Option<&[String]>,
     ) -> Attempt<()> {
-        let (mut plan, mut aside, began) = (BytesMut::new(), BytesMut::new(), Instant::now());
+        let (began, mut toll) = (Instant::now(), Toll::Lock);
+        let names = names.filter(|it| !it.is_empty() && self.reader.is_executing);
+        if !(names.is_some() && self.lock_at_once(names.unwrap_or_default()).await?) {
+            self.lock_by_planning(query).await?;
+            toll = Toll::Plan;
+        }
+        self.reader.heard = Some(Instant::now());
+        self.talk.locked.extend(relations);
+        let (price, shared) = (self.pay(toll, began.elapsed()), self.shared());
+        let opener = self.reader.bill.opener.get_or_insert_with(|| route.clone());
+        opener.account(shared).note_lock_in_block(price);
+        Ok(())
+    }
+
+    /// Returns whether nobody was in the way. The session has then learnt of no commit, and its floor stays.
+    async fn lock_at_once(&mut self, names: &[String]) -> Attempt<bool> {
+        let (mut query, mut aside) = (BytesMut::new(), BytesMut::new());
+        // After a query, a transaction can no longer change its level.
+        put_own_plan(&mut query, b"SELECT\0\0\0", None);
+        let lock = format!("LOCK ONLY {} IN ACCESS SHARE MODE NOWAIT", names.join(", ONLY "));
+        let answer = self.inquire_after(&query, &lock, &mut aside).await?;
+        self.reader.unshown.extend_from_slice(&aside);
+        self.reader.locked_at = self.freshness().now();
+        match answer {
+            Err(error) if error.state == SqlState::QUERY_CANCELED || self.talk.status() == b'E' => {
+                Err(Stop::Cancelled(error))
+            }
+            answer => Ok(answer.is_ok()),
+        }
+    }
+
+    /// Planning waits for each lock in the query's own order. The read must then show what their holders have committed.
+    async fn lock_by_planning(
+        &mut self,
+        (definition, binding): (&[u8], Option<&[u8]>),
+    ) -> Attempt<()> {
+        let (mut plan, mut aside) = (BytesMut::new(), BytesMut::new());
         put_own_plan(&mut plan, definition, binding);
         let question = "SELECT pg_catalog.pg_current_snapshot()";
         let answer = self.inquire_after(&plan, question, &mut aside).await?;
@@ -143,23 +171,28 @@ impl<C: Client> RelayedSession<'_, C> {
             // The client's own statement may not fail, as when it was prepared with other types.
             answer => answer.or_relay()?.pop().and_then(|mut row| row.pop()??.parse().ok()),
         };
-        if self.reader.is_monotonic() && self.staleness().is_zero() {
-            self.seen = Floor { moment: self.freshness().now(), snapshot };
+        self.see_locks(Floor { moment: self.freshness().now(), snapshot });
+        Ok(())
+    }
+
+    /// Has its reads show all that was committed before it got its locks.
+    pub(super) fn see_locks(&mut self, floor: Floor) {
+        if self.reader.is_monotonic()
+            && self.staleness().is_zero()
+            && floor.moment > self.seen.moment
+        {
+            self.seen = floor;
             self.freshness().look_ahead(&self.seen);
         }
-        self.reader.heard = Some(Instant::now());
-        self.talk.locked.extend(relations);
-        route.account(self.shared()).note_lock(began.elapsed());
-        Ok(())
     }
 
     /// Both of those, for the tables of a cache.
     pub(super) async fn lock_tables(&mut self, route: &Arc<Route>, draft: &Draft) -> Attempt<()> {
-        let tables = &route.cached.as_ref().or_relay()?.tables;
+        let Cached { tables, names, .. } = route.cached.as_deref().or_relay()?;
         if !self.must_lock(tables, draft)? {
             return Ok(());
         }
-        Box::pin(self.lock(route, (&route.definition, None), tables)).await?;
+        Box::pin(self.lock(route, (&route.definition, None), tables, Some(names))).await?;
         // The wait may have outlasted the node's lease, or the session's vetting.
         self.note_lapse();
         self.permit(route).map(drop)

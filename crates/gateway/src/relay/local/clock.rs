@@ -9,7 +9,9 @@ use std::ops::RangeInclusive;
 
 use bytes::BytesMut;
 
-use super::{Attempt, Draft, OrRelay, Stop};
+use tokio::time::Instant;
+
+use super::{Attempt, Draft, OrRelay, Stop, Toll};
 use crate::relay::{Client, RelayedSession, vet};
 
 /// Two clocks that are being slewed differ by less than one part in this many.
@@ -43,7 +45,8 @@ impl<C: Client> RelayedSession<'_, C> {
 
     pub(super) async fn ask_block_time(&mut self) -> Attempt<Option<i64>> {
         let (question, mut aside) = (format!("SELECT {}", vet::time("now")), BytesMut::new());
-        let answer = self.inquire(&question, &mut aside).await?;
+        let (began, answer) = (Instant::now(), self.inquire(&question, &mut aside).await?);
+        self.pay(Toll::Brief, began.elapsed());
         self.reader.unshown.extend_from_slice(&aside);
         match (answer, self.talk.status()) {
             (answer, b'T') => {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use smallvec::SmallVec;
-use tributary_follow::is_array_of_enum;
+use tributary_follow::{Floor, is_array_of_enum};
 use tributary_kept::Kept;
 use tributary_schema::Catalog;
 use tributary_upstream::put_message;
@@ -45,7 +45,12 @@ enum Action {
 impl<C: Client> RelayedSession<'_, C> {
     pub(super) async fn run_batch(&mut self, batch: &[u8], draft: &mut Draft) -> Attempt<()> {
         require(self.following.is_some())?;
-        self.reader.is_lone_read = messages(batch).filter(|it| it[0] == b'E').nth(1).is_none();
+        let runs = messages(batch).filter(|it| matches!(it[0], b'E' | b'Q')).take(2).count();
+        (self.reader.is_executing, self.reader.is_lone_read) = (runs > 0, runs < 2);
+        if runs == 0 && !self.talk.locked.is_empty() {
+            // A description has to hold for as long as the locks do.
+            self.see_locks(Floor { moment: self.reader.locked_at, snapshot: None });
+        }
         let start = self.out.0.len();
         for message in messages(batch) {
             let (tag, mut body) = (message[0], Body(&message[5..]));

@@ -21,6 +21,7 @@ mod readiness;
 mod recheck;
 mod routing;
 mod sparing;
+mod thrift;
 mod trial;
 mod watch;
 
@@ -42,6 +43,8 @@ use self::messages::Portal;
 pub use self::overdue::HeldResult;
 use self::readiness::Efforts;
 pub use self::sparing::Sparing;
+use self::thrift::Bill;
+pub use self::thrift::{Toll, Tolls};
 pub use self::trial::{SharedProofs, Trial};
 pub use self::watch::LONGEST_LAG;
 use super::conversation::{Finished, SpentPortal, Statement};
@@ -76,8 +79,13 @@ pub struct Reader {
     pub may_have_loaded: bool,
     /// How long PostgreSQL has taken over an unbroken run of reads that have caches.
     detour: Duration,
-    /// How long it has taken over our questions since the last hit.
-    pub overhead: Duration,
+    bill: Bill,
+    /// Whether this batch runs anything, and is not only describing.
+    is_executing: bool,
+    /// When it last got a lock at once, which raised no floor.
+    locked_at: LocalTime,
+    /// Whether the read at hand is known to run no code of the database's own.
+    is_pure: bool,
     /// Whether this batch runs nothing but the read at hand.
     is_lone_read: bool,
     portal: Option<Portal>,
@@ -136,7 +144,7 @@ impl Reader {
         self.detour = has_cache.map_or(Duration::ZERO, |it| self.detour + it.sent.elapsed());
         self.may_have_loaded |= finished.effects.defines;
         // An error may have told the client of a right that it has lost.
-        self.must_vet |= finished.has_failed
+        self.must_vet |= finished.may_be_denied
             || finished.committed.writes
                 && self.vetted.as_ref().is_some_and(Vetted::can_be_shadowed);
     }
@@ -269,6 +277,7 @@ impl<C: Client> RelayedSession<'_, C> {
         (self.reader.missed, self.reader.sighted, self.reader.trial) = (None, None, None);
         self.reader.decoded.clear();
         (self.reader.has_knocked, self.reader.waiting_since) = (false, None);
+        self.reader.is_pure = false;
         self.canceller.clear();
         if self.is_for_replication {
             return Ok(Outcome::Unanswered);

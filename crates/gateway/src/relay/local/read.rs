@@ -157,7 +157,7 @@ impl<C: Client> RelayedSession<'_, C> {
             crate::codec::Style { zone: self.reader.zone().cloned(), has_iso_intervals: false };
         self.out.localize(start, prepared.fields(), formats, &style).or_relay()?;
         self.confirm(route, matched.cache.id, start)?;
-        self.charge(route).note_cached_hit(&self.user, matched.cache.id);
+        self.charge(route, Duration::ZERO).note_cached_hit(&self.user, matched.cache.id);
         self.reader.waiting_since = None;
         Ok(served.rows)
     }

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tributary_follow::{Floor, LocalTime, Need};
 use tributary_value::SqlState;
 
-use super::{Attempt, Stop, require};
+use super::{Attempt, Stop, Toll, require};
 use crate::Risk;
 use crate::relay::routes::{Cached, Route};
 use crate::relay::vet::{self, Vetted};
@@ -37,7 +37,7 @@ pub(super) struct Efforts {
 impl<C: Client> RelayedSession<'_, C> {
     /// Fails unless this session may be served by `route` now.
     pub(super) fn permit<'r>(&mut self, route: &'r Arc<Route>) -> Attempt<&'r Cached> {
-        let is_worth_it = |it: &&Arc<Cached>| !self.is_not_worth_a_lock(route, Some(&it.tables));
+        let is_worth_it = |it: &&Arc<Cached>| self.why_wasteful(route, Some(&it.tables)).is_none();
         let Some(cached) = route.cached.as_ref().filter(is_worth_it) else {
             self.reader.missed = Some(route.clone());
             return Err(Stop::RelayedSession);
@@ -202,6 +202,7 @@ impl<C: Client> RelayedSession<'_, C> {
         }
         self.shared().relaying.vetted.increment();
         let answer = self.inquire(&question, &mut aside).await?;
+        self.pay(Toll::Vetting, self.freshness().now().since(asked));
         self.out.0.extend_from_slice(&aside);
         if answer.as_ref().is_err_and(|error| error.state == SqlState::INSUFFICIENT_PRIVILEGE) {
             rebuffs.note_refusal(&self.user);

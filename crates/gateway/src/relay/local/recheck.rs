@@ -10,6 +10,7 @@ use bytes::BytesMut;
 use tributary_follow::LocalTime;
 use tributary_upstream::Rows;
 
+use super::Toll;
 use crate::relay::conversation::Seal;
 use crate::relay::vet::{self, RECHECK, STATEMENTS};
 use crate::relay::{Client, Ended, RelayedSession};
@@ -33,6 +34,7 @@ impl<C: Client> RelayedSession<'_, C> {
         let Some(foresight) = self.reader.foresight.checked_sub(1) else { return };
         if self.talk.awaits_only_queries() && self.script.is_empty() && self.may_recheck() {
             self.reader.foresight = foresight;
+            self.pay(Toll::Recheck, Default::default());
             self.talk.recheck(Seal(self.shared().host.random()));
         }
     }
@@ -63,6 +65,7 @@ impl<C: Client> RelayedSession<'_, C> {
         let answer =
             self.inquire(&[&RECHECK, more, &self.talk.late_witness()].concat(), &mut aside).await?;
         self.out.0.extend_from_slice(&aside);
+        self.pay(Toll::Recheck, self.freshness().now().since(asked));
         let Ok(answer) = answer else { return Ok(false) };
         self.talk.hear_late_witness(&answer);
         self.reader.likeness.said = Some((version, asked, vet::state(&answer)));

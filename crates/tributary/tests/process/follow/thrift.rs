@@ -91,3 +91,83 @@ async fn follow_prints_the_remedy_for_each_included_table_without_a_key() {
     let remedies = Vec::from_iter(notes.lines().filter(|it| it.contains("ALTER TABLE")));
     assert_eq!(remedies, [r#"    ALTER TABLE public."Links" REPLICA IDENTITY FULL;"#], "{notes}");
 }
+
+#[tokio::test]
+async fn automatic_caches_rest_while_they_lose_but_for_costly_reads_and_those_asked_for() {
+    let pair = Pair::start_automatic(1).await;
+    let client = pair.through(0, "app").await;
+    let setup = "CREATE TABLE small (id int PRIMARY KEY, n int); INSERT INTO small VALUES (1, 0);
+        CREATE TABLE many (n int PRIMARY KEY); INSERT INTO many SELECT generate_series(1, 300000)";
+    run(&client, &format!("{TABLE}; {setup}; CREATE TABLE log (n int)")).await;
+    let cheap = unnative("SELECT n FROM small WHERE id = 1");
+    let costly = unnative("SELECT count(DISTINCT n) FROM many");
+    pair.agree(&client, &cheap).await;
+    pair.agree(&client, &costly).await;
+    until("the caches to rest", async || {
+        for _ in 0..50 {
+            run(&client, "INSERT INTO log VALUES (1)").await;
+            run(&client, &cheap).await;
+        }
+        pair.cluster.metric(0, "tributary_follow_resting") == 1.0
+    })
+    .await;
+    let before = pair.cached_reads(0);
+    until("the reason to be shown", async || {
+        for _ in 0..100 {
+            run(&client, &cheap).await;
+        }
+        let losing = "SELECT reason FROM tributary.queries WHERE cost_ms > saved_ms";
+        answer(&client, losing).await.contains("automatic caches rest")
+    })
+    .await;
+    assert_eq!(pair.cached_reads(0), before);
+    pair.agree(&client, &costly).await;
+    pair.expect_cached(&client, READ, "0").await;
+    assert_eq!(pair.cluster.metric(0, "tributary_follow_resting"), 1.0);
+    let shown = "SELECT saved_ms >= 0 AND cost_ms > 0 FROM tributary.caches";
+    assert_eq!(answer(&client, shown).await, "t");
+}
+
+#[tokio::test]
+async fn a_lock_that_is_free_waits_for_no_barrier_and_fixes_the_level() {
+    let pair = Pair::start(1).await;
+    let (client, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
+    run(&client, TABLE).await;
+    until("a hit in a transaction while no barrier passes", async || {
+        pair.expect_cached(&client, READ, "0").await;
+        run(&admin, "BEGIN; SELECT txid_current(); COMMIT; BEGIN; LOCK pg_enum").await;
+        let before = pair.cached_reads(0);
+        run(&client, "BEGIN").await;
+        assert_eq!(answer(&client, READ).await, "0");
+        assert_eq!(answer(&client, "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE").await, "25001");
+        run(&admin, "ROLLBACK").await;
+        run(&client, "ROLLBACK").await;
+        pair.cached_reads(0) > before
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_session_is_not_asked_again_after_a_plain_read_or_a_duplicate_key() {
+    let pair = Pair::start_automatic(1).await;
+    let client = pair.through(0, "app").await;
+    run(&client, &format!("{TABLE}; CREATE TABLE keyless (n int)")).await;
+    run(&pair.direct("postgres").await, "ALTER ROLE app SET log_statement = 'all'").await;
+    let client = pair.through(0, "app").await;
+    let questions = || pair.postgres.log().matches("current_schemas").count();
+    let vettings = || pair.cluster.metric(0, "tributary_follow_vettings_total") as usize;
+    let cases: [(_, _, &dyn Fn() -> usize); 2] = [
+        ("SELECT count(*) FROM keyless", "0", &questions),
+        ("INSERT INTO t VALUES (1, 0)", "23505", &vettings),
+    ];
+    for (sql, expected, count) in cases {
+        until("a hit with no question before it", async || {
+            pair.expect_cached(&client, READ, "0").await;
+            let before = (count(), pair.cached_reads(0));
+            assert_eq!(answer(&client, sql).await, expected);
+            assert_eq!(answer(&client, READ).await, "0");
+            count() == before.0 && pair.cached_reads(0) > before.1
+        })
+        .await;
+    }
+}

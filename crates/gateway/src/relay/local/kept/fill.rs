@@ -19,7 +19,7 @@ use crate::relay::conversation::{
     put_own_definition, put_own_plan, put_own_read, put_own_statement,
 };
 use crate::relay::lifting::names_a_moment;
-use crate::relay::local::{Attempt, Draft, OrRelay, require};
+use crate::relay::local::{Attempt, Draft, OrRelay, Toll, require};
 use crate::relay::{Client, RelayedSession};
 
 /// A fill is sent whole before any of its reply is read, so it has to fit in the sockets' buffers.
@@ -148,6 +148,7 @@ impl<C: Client> RelayedSession<'_, C> {
             told.as_ref().is_none_or(|told| columns(told) == columns(&it.kept.description))
         });
         query.shape.note_fill(began.elapsed().saturating_sub(usual * u32::from(filled.is_some())));
+        self.pay(Toll::Fill, began.elapsed());
         let Some(Filled { kept, grounds }) = filled else {
             keeper.forget_sighting(key.asked);
             self.reader.sighted = None;

@@ -16,14 +16,16 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
+use tokio::time::Instant;
 use tributary_follow::{NOTHING_INCLUDED, Reading, admits_any};
 use tributary_host::Bug;
 use tributary_kept::{Keeper, Kept, Key, Recipe, Shape, Ticket, Verdict};
 use tributary_upstream::literal;
 
-use super::{Attempt, Draft, OrRelay, Stop, require};
+use super::{Attempt, Draft, OrRelay, Stop, Toll, require};
 use crate::relay::lifting::Lifted;
 use crate::relay::routes::Route;
+use crate::relay::vet::Vetted;
 use crate::relay::{Client, RelayedSession};
 
 /// About how long PostgreSQL takes to describe a statement.
@@ -75,9 +77,12 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         }
         require(is_known && self.lost.is_none() && self.freshness().is_leased())?;
         require(self.talk.is_plain() && !self.talk.has_live_portal())?;
-        require(!self.is_not_worth_a_lock(&question.route, None))?;
+        require(self.why_wasteful(&question.route, None).is_none())?;
         let (lifted, shape) = self.shape_of(question).await?;
         let Verdict::Keep(recipe, types) = &shape.verdict else {
+            self.reader.is_pure = matches!(shape.verdict, Verdict::Unwatched(_))
+                && question.binding.is_some()
+                && self.vetted(&question.route).is_ok_and(Vetted::is_fit);
             return Err(self.decline(&question.route, shape.verdict.objection()));
         };
         let query = Keepable { question, lifted: &lifted, shape: &shape, recipe, types };
@@ -146,8 +151,8 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         }
         if must_lock {
             let sure = if recipe.has_partitions { &[][..] } else { &recipe.relations };
-            Box::pin(self.lock(&question.route, (&question.definition, question.binding), sure))
-                .await?;
+            let query = (&question.definition[..], question.binding);
+            Box::pin(self.lock(&question.route, query, sure, recipe.lockable.as_deref())).await?;
         }
         if recipe.settings.iter().any(|name| self.setting(name).is_none()) {
             Box::pin(self.ask_settings(&recipe.settings)).await?;
@@ -157,7 +162,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             Ok(kept) if self.is_timely(&kept, draft).await? => {
                 self.keeper().note_hit(shape, &kept);
                 if question.binding.is_some() {
-                    self.charge(&question.route).note_kept_hit(&self.user);
+                    self.charge(&question.route, kept.saves / 4).note_kept_hit(&self.user);
                     draft.reads += 1;
                 }
                 return Ok(kept);
@@ -234,7 +239,8 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             names.iter().map(|it| format!("(pg_catalog.current_setting({}, true))", literal(it)));
         let question = format!("VALUES {}", Vec::from_iter(rows).join(","));
         let mut unshown = std::mem::take(&mut self.reader.unshown);
-        let answer = self.inquire(&question, &mut unshown).await?;
+        let (began, answer) = (Instant::now(), self.inquire(&question, &mut unshown).await?);
+        self.pay(Toll::Brief, began.elapsed());
         self.reader.unshown = unshown;
         for (name, value) in names.iter().zip(answer.or_relay()?.into_iter().flatten()) {
             self.reader.settings.insert(name.clone(), value);

@@ -1,0 +1,213 @@
+//! Whether the caches that nobody asked for are paying, over the whole cluster.
+//!
+//! A hit saves PostgreSQL its query. It costs the questions that were put so that it could be served, and the time
+//! for which replies and reads waited for barriers. An app of cheap reads among writes loses by that. So the follower
+//! keeps one balance, and when that runs out, automatic caches and kept results *rest*: cheap reads are only relayed.
+//!
+//! Invariants: the figures here only choose, and no answer rests on them. An app that loses by being served loses
+//! one [`STAKE`] for each rest, after its caches have warmed.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
+
+use tokio::time::Instant;
+use tributary_host::{Counter, Host};
+
+use super::{Freshness, LocalTime, RENEWAL};
+use crate::messages::Takings;
+
+/// In seconds of PostgreSQL's time: what may be lost in finding out, and the most that past gains make up for.
+const STAKE: f64 = 1.0;
+const MOST_CREDIT: f64 = 10.0;
+/// A rest ends once relayed reads have taken so many stakes, so sooner as PostgreSQL gets busier. Or else after this time.
+const RESPITE: (f64, Duration) = (50.0, Duration::from_secs(600));
+/// What a barrier takes beyond this is down to a fault or a burst, and says nothing of the app.
+const LONGEST_WAIT: Duration = Duration::from_millis(10);
+/// No hit is charged more of the waits before it. While there are no hits, the [scales](super::scales) end the waits.
+const MOST_UNCHARGED: Duration = Duration::from_millis(50);
+
+/// What one hit saves and costs.
+#[derive(Clone, Copy)]
+pub struct Entry {
+    pub saved: Duration,
+    pub asked: Duration,
+    pub waited: Duration,
+}
+
+/// A node's part, in microseconds since it started.
+pub struct Till {
+    saved: Counter,
+    asked: Counter,
+    waited: Counter,
+    relayed: Counter,
+    /// In nanoseconds, and the [`LocalTime`] up to which waits have been counted.
+    uncharged: AtomicU64,
+    counted: AtomicU64,
+    is_warming: AtomicBool,
+    pub(super) is_resting: AtomicBool,
+}
+
+impl Till {
+    pub fn new(host: &Host) -> Till {
+        let counter = |name, help| host.metrics().counter(name, help);
+        Till {
+            saved: counter(
+                "tributary_follow_saved_microseconds_total",
+                "PostgreSQL's time that automatic caches and kept results have saved.",
+            ),
+            asked: counter(
+                "tributary_follow_asked_microseconds_total",
+                "What their locks, checks of rights and fills have cost it.",
+            ),
+            waited: counter(
+                "tributary_follow_waited_microseconds_total",
+                "What waiting for them has cost it.",
+            ),
+            relayed: Counter::default(),
+            uncharged: 0.into(),
+            counted: 0.into(),
+            is_warming: false.into(),
+            is_resting: false.into(),
+        }
+    }
+
+    /// What has been entered since the counters were as in `last`, which it moves on.
+    pub(super) fn takings(&self, last: &mut [u64; 4]) -> Takings {
+        let now = [&self.saved, &self.asked, &self.waited, &self.relayed].map(Counter::get);
+        let before = std::mem::replace(last, now);
+        let [saved, asked, waited, relayed] =
+            std::array::from_fn(|at| (now[at] - before[at]) as f64 / 1e6);
+        Takings { saved, asked, waited, relayed, is_warming: self.is_warming.load(Relaxed) }
+    }
+}
+
+impl Freshness {
+    /// Whether a cheap read is to be relayed, unless its cache was asked for.
+    pub fn is_resting(&self) -> bool {
+        self.0.till.is_resting.load(Relaxed)
+    }
+
+    /// While the kept results are growing in number, what they cost is an outlay and no loss.
+    pub fn set_warming(&self, is_so: bool) {
+        self.0.till.is_warming.store(is_so, Relaxed);
+    }
+
+    /// For a wait that `began` then. Sessions that wait together share their barriers, so no time counts twice.
+    /// PostgreSQL works for about half of it.
+    pub(super) fn note_wait(&self, began: LocalTime) {
+        let (till, now) = (&self.0.till, self.now());
+        let from = began.max(LocalTime(till.counted.fetch_max(now.0, Relaxed)));
+        till.uncharged
+            .fetch_add((now.since(from).min(LONGEST_WAIT) / 2).as_nanos() as u64, Relaxed);
+    }
+
+    /// The cost of this node's waits since its last hit, for the next to bear.
+    #[inline]
+    pub fn take_waits(&self) -> Duration {
+        match self.0.till.uncharged.load(Relaxed) {
+            0 => Duration::ZERO,
+            _ => MOST_UNCHARGED.min(Duration::from_nanos(self.0.till.uncharged.swap(0, Relaxed))),
+        }
+    }
+
+    /// For a hit of an automatic cache or a kept result.
+    #[inline]
+    pub fn enter_hit(&self, Entry { saved, asked, waited }: Entry) {
+        let till = &self.0.till;
+        for (total, time) in [(&till.saved, saved), (&till.asked, asked), (&till.waited, waited)] {
+            if !time.is_zero() {
+                total.add(time.as_micros() as u64);
+            }
+        }
+    }
+
+    /// For a read that PostgreSQL has answered in this `time`.
+    pub fn enter_relayed(&self, time: Duration) {
+        self.0.till.relayed.add(time.as_micros() as u64);
+    }
+}
+
+/// What the follower makes of all nodes' takings.
+pub enum Balance {
+    Serving {
+        seconds: f64,
+        /// Up to when the nodes' waits have been charged. They share one follower, which is never more than busy.
+        charged: Option<Instant>,
+    },
+    Resting {
+        since: Instant,
+        relayed: f64,
+    },
+}
+
+impl Default for Balance {
+    fn default() -> Balance {
+        Balance::Serving { seconds: STAKE, charged: None }
+    }
+}
+
+impl Balance {
+    /// Returns whether the caches rest.
+    pub fn enter(&mut self, takings: &Takings, now: Instant) -> bool {
+        match self {
+            Balance::Serving { seconds, charged } => {
+                let from = charged.unwrap_or(now).max(now.checked_sub(RENEWAL).unwrap_or(now));
+                let waited = takings.waited.min((now - from).as_secs_f64() / 2.0);
+                *charged = Some(from + Duration::from_secs_f64(2.0 * waited));
+                let least = if takings.is_warming { STAKE } else { f64::MIN };
+                *seconds =
+                    (*seconds + takings.saved - takings.asked - waited).clamp(least, MOST_CREDIT);
+                if *seconds < 0.0 {
+                    tracing::info!("the automatic caches cost more than they save, and will rest");
+                    *self = Balance::Resting { since: now, relayed: 0.0 };
+                }
+            }
+            Balance::Resting { since, relayed } => {
+                *relayed += takings.relayed;
+                if *relayed >= RESPITE.0 * STAKE || now - *since >= RESPITE.1 {
+                    *self = Balance::default();
+                }
+            }
+        }
+        matches!(self, Balance::Resting { .. })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The share of an hour for which the caches rest, if each of so many `nodes` has these takings a second.
+    fn share_of_rest(nodes: u32, [saved, asked, waited]: [f64; 3], is_warming: bool) -> f64 {
+        let (mut balance, start, turns) = (Balance::default(), Instant::now(), 36_000 * nodes);
+        let [saved, asked, waited] = [saved, asked, waited].map(|it| it / 10.0);
+        let takings = Takings { saved, asked, waited, relayed: saved, is_warming };
+        let at = |turn| start + Duration::from_millis(100) * (turn / nodes);
+        (0..turns).filter(|turn| balance.enter(&takings, at(*turn))).count() as f64 / turns as f64
+    }
+
+    #[test]
+    fn caches_rest_for_most_of_the_time_if_and_only_if_they_lose() {
+        assert_eq!(share_of_rest(3, [0.05, 0.01, 0.03], false), 0.0);
+        assert!(share_of_rest(3, [0.05, 0.01, 0.15], false) > 0.97);
+        assert!(share_of_rest(3, [1.0, 3.0, 0.0], false) > 0.97);
+        assert_eq!(share_of_rest(3, [0.05, 0.01, 0.15], true), 0.0);
+    }
+
+    #[test]
+    fn many_nodes_that_always_wait_for_one_follower_do_not_outweigh_their_savings() {
+        assert_eq!(share_of_rest(40, [0.1, 0.01, 0.5], false), 0.0);
+    }
+
+    #[test]
+    fn a_rest_ends_sooner_while_postgresql_is_busy() {
+        let start = Instant::now();
+        let length = |relayed| {
+            let mut balance = Balance::Resting { since: start, relayed: 0.0 };
+            let takings = Takings { relayed, ..Takings::default() };
+            (1..).find(|second| !balance.enter(&takings, start + Duration::from_secs(*second)))
+        };
+        assert_eq!([length(10.0), length(0.0)], [Some(5), Some(600)]);
+    }
+}
