@@ -1,7 +1,7 @@
 //! Running statements of our own in a client's session.
 //!
 //! Invariant: PostgreSQL is idle before and after, and the client is shown none of the replies. Only what
-//! follows our [`Seal`] counts as an answer.
+//! follows our [`Seal`] counts as an answer. What PostgreSQL says unasked meanwhile is kept [for later](RelayedSession::catch_up_client).
 
 use std::future::poll_fn;
 
@@ -27,29 +27,20 @@ pub fn is_interruption(error: &SqlError) -> bool {
 }
 
 impl<C: Client> RelayedSession<'_, C> {
-    /// Runs a query of ours in the client's session, which must be idle. The client's output may
-    /// gain notifications meanwhile, but is not sent.
-    pub(super) async fn ask(
-        &mut self,
-        sql: &str,
-        aside: &mut BytesMut,
-    ) -> Result<SqlResult<Rows>, Ended> {
+    /// Runs a query of ours in the client's session, which must be idle.
+    pub(super) async fn ask(&mut self, sql: &str) -> Result<SqlResult<Rows>, Ended> {
         conversation::put_own_statement(&mut self.talk.to_send, sql.as_bytes());
-        let rows = self.collect(b"D", aside).await?;
+        let rows = self.collect(b"D").await?;
         Ok(rows.and_then(|rows| rows.iter().map(Message::row).collect()))
     }
 
     /// The same for a question that the client did not ask, whose failure must leave its transaction
     /// as it was. Only a failure costs another round trip.
-    pub(super) async fn inquire(
-        &mut self,
-        sql: &str,
-        aside: &mut BytesMut,
-    ) -> Result<SqlResult<Rows>, Ended> {
+    pub(super) async fn inquire(&mut self, sql: &str) -> Result<SqlResult<Rows>, Ended> {
         if !self.talk.in_upstream_block() || self.talk.status() == b'E' {
-            return self.ask(sql, aside).await;
+            return self.ask(sql).await;
         }
-        self.inquire_after(&[], sql, aside).await
+        self.inquire_after(&[], sql).await
     }
 
     /// The same in a transaction that has not failed, after these `messages` of ours. The locks that they take stay.
@@ -57,33 +48,35 @@ impl<C: Client> RelayedSession<'_, C> {
         &mut self,
         messages: &[u8],
         sql: &str,
-        aside: &mut BytesMut,
     ) -> Result<SqlResult<Rows>, Ended> {
         conversation::put_own_statement(&mut self.talk.to_send, SAVE.as_bytes());
         self.talk.to_send.extend_from_slice(messages);
         conversation::put_own_statement(&mut self.talk.to_send, sql.as_bytes());
-        let answer = self.ask(RELEASE, aside).await?;
+        let answer = self.ask(RELEASE).await?;
         if self.talk.status() == b'E' {
             conversation::close_own_portal(&mut self.talk.to_send);
             conversation::put_own_statement(&mut self.talk.to_send, UNDO.as_bytes());
             // If this fails too, the client hears so from its statement, or from `check_status`.
-            _ = self.ask(RELEASE, aside).await?;
+            _ = self.ask(RELEASE).await?;
         }
         Ok(answer)
     }
 
+    /// Adds to the output what PostgreSQL has said unasked during our questions. No reply may be half in it.
+    pub(super) fn catch_up_client(&mut self) {
+        if !self.front.unshown.is_empty() {
+            self.out.0.extend_from_slice(&self.front.unshown.split());
+        }
+    }
+
     /// Ends a batch of ours, and returns its replies that have one of these tags.
-    pub(super) async fn collect(
-        &mut self,
-        tags: &[u8],
-        aside: &mut BytesMut,
-    ) -> Result<SqlResult<Vec<Message>>, Ended> {
-        self.end_batch(Some(Seal(self.shared().host.random())), tags, aside).await
+    pub(super) async fn collect(&mut self, tags: &[u8]) -> Result<SqlResult<Vec<Message>>, Ended> {
+        self.end_batch(Some(Seal(self.shared().host.random())), tags).await
     }
 
     /// Sends a bare `Sync`, which runs nothing that a cancellation could fail.
-    pub(super) async fn sync(&mut self, aside: &mut BytesMut) -> Result<(), Ended> {
-        self.end_batch(None, b"", aside).await.map(drop)
+    pub(super) async fn sync(&mut self) -> Result<(), Ended> {
+        self.end_batch(None, b"").await.map(drop)
     }
 
     /// For after statements of ours behind a reply that gave this `status`. If they have left the transaction
@@ -101,24 +94,23 @@ impl<C: Client> RelayedSession<'_, C> {
         &mut self,
         seal: Option<Seal>,
         tags: &[u8],
-        aside: &mut BytesMut,
     ) -> Result<SqlResult<Vec<Message>>, Ended> {
-        if self.lost.is_some() {
+        if self.back.lost.is_some() {
             return Err(Ended);
         }
         let mut batch = BytesMut::new();
         seal.inspect(|seal| seal.put(&mut batch));
         batch.extend_from_slice(&self.talk.to_send.split());
         put_message(&mut batch, b'S', &[]);
-        let wire = self.backend.as_mut().ok_or(Ended)?;
+        let wire = self.back.wire.as_mut().ok_or(Ended)?;
         wire.send(&batch).await.map_err(|_| Ended)?;
         let (mut found, mut bytes, mut is_sealed) = (Ok(Vec::new()), 0, seal.is_none());
         loop {
-            let size = size_of_message(&self.replies.buffer)?;
-            let Some(size) = size.filter(|size| *size <= self.replies.buffer.len()) else {
+            let size = size_of_message(&self.back.replies.buffer)?;
+            let Some(size) = size.filter(|size| *size <= self.back.replies.buffer.len()) else {
                 // It may wait for a lock for as long as another holds that.
-                let stream = &mut self.backend.as_mut().ok_or(Ended)?.stream;
-                let filled = poll_fn(|context| self.replies.poll_fill(stream, context));
+                let stream = &mut self.back.wire.as_mut().ok_or(Ended)?.stream;
+                let filled = poll_fn(|context| self.back.replies.poll_fill(stream, context));
                 tokio::select! {
                     biased;
                     filled = filled => filled?,
@@ -126,11 +118,11 @@ impl<C: Client> RelayedSession<'_, C> {
                 }
                 continue;
             };
-            let whole = self.replies.buffer.split_to(size).freeze();
+            let whole = self.back.replies.buffer.split_to(size).freeze();
             let message = Message { tag: whole[0], body: whole.slice(5..) };
             bytes += size + size_of::<Message>();
             if message.tag == b'E' {
-                self.last_words = Some(whole.clone());
+                self.back.last_words = Some(whole.clone());
             }
             match (message.tag, &mut found) {
                 _ if seal.is_some_and(|seal| seal.is_in(&whole)) => is_sealed = true,
@@ -138,7 +130,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 (tag, Ok(_)) if !is_sealed && !b"13AENS".contains(&tag) => {
                     let mut farewell = Output(BytesMut::new());
                     farewell.fatal(&astray());
-                    self.last_words = Some(farewell.0.freeze());
+                    self.back.last_words = Some(farewell.0.freeze());
                     return Err(Ended);
                 }
                 (b'D' | b'd', Ok(_)) if bytes > COLLECTED_BYTES => {
@@ -153,11 +145,11 @@ impl<C: Client> RelayedSession<'_, C> {
                     } else {
                         self.owe_what_is_shown();
                     }
-                    aside.extend_from_slice(&whole);
+                    self.front.unshown.extend_from_slice(&whole);
                 }
                 (b'Z', _) => {
                     self.talk.set_status(message.body.first().copied().unwrap_or(b'I'));
-                    self.last_words = None;
+                    self.back.last_words = None;
                     return Ok(found);
                 }
                 _ => {}

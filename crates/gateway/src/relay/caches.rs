@@ -9,7 +9,6 @@ use std::collections::BTreeSet;
 use std::pin::pin;
 use std::time::Duration;
 
-use bytes::BytesMut;
 use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, timeout_at};
 use tributary_follow::{Candidate, Status};
@@ -64,8 +63,15 @@ impl Edit {
     }
 }
 
-/// With the rights that the session had when it was asked for, and a rising number.
-pub type PutOff = Vec<(Edit, Ownership, u64)>;
+/// The edits of the open transaction.
+#[derive(Default)]
+pub struct PutOff {
+    /// With the rights that the session had when each was asked for, and a rising number.
+    pub edits: Vec<(Edit, Ownership, u64)>,
+    last: u64,
+    /// The end of a reply waits for them to be made. This says whether its batch failed.
+    pub committing: Option<bool>,
+}
 
 /// Which tables a session has the owner's rights to. `None` for all.
 pub struct Ownership(Option<BTreeSet<String>>);
@@ -106,7 +112,7 @@ impl<C: Client> RelayedSession<'_, C> {
         is_last: bool,
     ) -> Attempt<()> {
         self.forget_undone().await?;
-        let earlier = self.put_off.iter().rfind(|(earlier, ..)| earlier.name == edit.name);
+        let earlier = self.put_off.edits.iter().rfind(|(earlier, ..)| earlier.name == edit.name);
         let exists =
             earlier.map_or(upstream.caches.contains_key(&edit.name), |(it, ..)| it.sql.is_some());
         match edit.objection(exists) {
@@ -122,7 +128,7 @@ impl<C: Client> RelayedSession<'_, C> {
         if !self.talk.in_upstream_block() && is_last {
             return self.make(edit, &ownership).await;
         }
-        if self.put_off.len() == MAX_PUT_OFF {
+        if self.put_off.edits.len() == MAX_PUT_OFF {
             let message = "too many caches are made and dropped in one transaction";
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).into());
         }
@@ -144,24 +150,24 @@ impl<C: Client> RelayedSession<'_, C> {
             _ => {}
         }
         if !self.talk.in_upstream_block() {
-            self.ask_upstream("BEGIN").await?;
+            self.ask("BEGIN").await??;
             self.script.enclose_batch();
         }
-        self.last_put_off += 1;
-        self.ask_upstream(&format!("SET {LAST_PUT_OFF} = {}", self.last_put_off)).await?;
-        self.put_off.push((edit.clone(), ownership, self.last_put_off));
+        self.put_off.last += 1;
+        self.ask(&format!("SET {LAST_PUT_OFF} = {}", self.put_off.last)).await??;
+        self.put_off.edits.push((edit.clone(), ownership, self.put_off.last));
         Ok(())
     }
 
     /// Drops the edits that a rollback has undone, be it to a savepoint or followed by a new `BEGIN`.
     async fn forget_undone(&mut self) -> Attempt<()> {
-        if self.talk.has_rolled_back && !self.put_off.is_empty() {
+        if self.talk.has_rolled_back && !self.put_off.edits.is_empty() {
             if !self.talk.is_idle() {
                 return Err(SqlError::refused("it may have been rolled back").into());
             }
-            let last = self.ask_upstream(&format!("SHOW {LAST_PUT_OFF}")).await?;
+            let last = self.ask(&format!("SHOW {LAST_PUT_OFF}")).await??;
             let last = last.into_iter().flatten().flatten().find_map(|last| last.parse().ok());
-            self.put_off.retain(|(.., number)| Some(*number) <= last);
+            self.put_off.edits.retain(|(.., number)| Some(*number) <= last);
         }
         self.talk.has_rolled_back = false;
         Ok(())
@@ -174,7 +180,7 @@ impl<C: Client> RelayedSession<'_, C> {
         if !(is_enclosed && self.traits_in(rest).next().is_some_and(|it| it.wants_commit)) {
             return Ok(());
         }
-        self.ask_upstream("COMMIT").await.map_err(|_| Ended)?;
+        self.ask("COMMIT").await?.map_err(|_| Ended)?;
         self.script.end_enclosure();
         self.make_put_off().await
     }
@@ -186,7 +192,7 @@ impl<C: Client> RelayedSession<'_, C> {
             Err(Stop::Failed(error)) => Some(error),
             _ => None,
         };
-        for (edit, ownership, _) in std::mem::take(&mut self.put_off) {
+        for (edit, ownership, _) in std::mem::take(&mut self.put_off.edits) {
             let made = match &doubt {
                 Some(error) => Err(error.clone().into()),
                 None => self.make(&edit, &ownership).await,
@@ -257,19 +263,17 @@ impl<C: Client> RelayedSession<'_, C> {
             true => ("SAVEPOINT tributary", &["ROLLBACK TO tributary", "RELEASE tributary"]),
             false => ("BEGIN", &["ROLLBACK"]),
         };
-        self.ask_upstream(begin).await?;
-        let start = self.out.0.len();
+        self.ask(begin).await??;
+        let start = self.front.unshown.len();
         let encoding = self.talk.has_other_encoding.then_some("client_encoding = 'UTF8'");
         for setting in encoding.into_iter().chain(DESCRIBING) {
             put_own_statement(&mut self.talk.to_send, format!("SET LOCAL {setting}").as_bytes());
         }
         put_own_definition(&mut self.talk.to_send, &[sql.as_bytes(), &[0; 3]].concat(), None);
-        let mut aside = BytesMut::new();
-        let described = self.collect(b"T", &mut aside).await?;
-        self.out.0.extend_from_slice(&aside);
+        let described = self.collect(b"T").await?;
         for statement in undo {
             // A session that is left inside our transaction cannot go on.
-            self.ask_upstream(statement).await.map_err(|_| Stop::Ended)?;
+            self.ask(statement).await?.map_err(|_| Stop::Ended)?;
         }
         self.hide_changes_of_encoding(start);
         Ok(described.and_then(|all| all.last().map_or(Ok(Vec::new()), Message::columns)))
@@ -343,7 +347,7 @@ impl<C: Client> RelayedSession<'_, C> {
 
     /// After this, the batch can no longer be relayed.
     async fn send_now(&mut self) -> Attempt<()> {
-        self.client.write_all(&self.out.0.split()).await.map_err(|_| Stop::Ended)?;
-        self.client.flush().await.map_err(|_| Stop::Ended)
+        self.front.stream.write_all(&self.out.0.split()).await.map_err(|_| Stop::Ended)?;
+        self.front.stream.flush().await.map_err(|_| Stop::Ended)
     }
 }

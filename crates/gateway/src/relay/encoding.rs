@@ -26,7 +26,7 @@ fn unhex(hex: &str) -> Vec<u8> {
 impl<C: Client> RelayedSession<'_, C> {
     /// What a text in the session's encoding says, once PostgreSQL has been asked.
     pub(super) fn decoded(&self, text: &[u8]) -> Attempt<&str> {
-        let known = self.reader.decoded.iter().find(|(raw, _)| raw == text);
+        let known = self.errand.decoded.iter().find(|(raw, _)| raw == text);
         known.map(|(_, said)| said.as_str()).ok_or_else(|| Stop::Undecoded(text.into()))
     }
 
@@ -37,30 +37,28 @@ impl<C: Client> RelayedSession<'_, C> {
             "SELECT pg_catalog.convert_from(pg_catalog.decode('{hex}', 'hex'), pg_catalog.pg_client_encoding())"
         );
         let said = self.inquire_texts(&question).await?.pop().flatten();
-        self.reader.decoded.push((text, said.ok_or(Stop::RelayedSession)?));
+        self.errand.decoded.push((text, said.ok_or(Stop::RelayedSession)?));
         Ok(())
     }
 
     /// The answer to a `question` that has one column of text, whatever characters are in that.
     pub(super) async fn inquire_texts(&mut self, question: &str) -> Attempt<Vec<Option<String>>> {
         if !self.talk.has_other_encoding {
-            return Ok(self.inquire_upstream(question).await?.into_iter().flatten().collect());
+            return Ok(self.inquire(question).await??.into_iter().flatten().collect());
         }
         let in_hex = format!(
             "SELECT pg_catalog.encode(pg_catalog.convert_to(it, 'UTF8'), 'hex') FROM ({question}) answer (it)"
         );
         let read = |hex: String| String::from_utf8_lossy(&unhex(&hex)).into_owned();
-        let answer = self.inquire_upstream(&in_hex).await?;
+        let answer = self.inquire(&in_hex).await??;
         Ok(answer.into_iter().flatten().map(|hex| hex.map(read)).collect())
     }
 
-    /// Takes reports of the encoding out of the output from `start`, for a change that has been undone.
+    /// Takes reports of the encoding out of what is unshown from `start`, for a change that has been undone.
     pub(super) fn hide_changes_of_encoding(&mut self, start: usize) {
-        let output = self.out.0.split_off(start);
+        let (said, unshown) = (self.front.unshown.split_off(start), &mut self.front.unshown);
         let is_report = |it: &[u8]| it[0] == b'S' && it[5..].starts_with(b"client_encoding\0");
-        messages(&output)
-            .filter(|it| !is_report(it))
-            .for_each(|it| self.out.0.extend_from_slice(it));
+        messages(&said).filter(|it| !is_report(it)).for_each(|it| unshown.extend_from_slice(it));
     }
 }
 
@@ -96,7 +94,7 @@ impl<C: Client> RelayedSession<'_, C> {
 
     /// If PostgreSQL cannot convert them, all that is not ASCII becomes a question mark.
     async fn encode_fields(&mut self, fields: &str) -> Result<Vec<u8>, Ended> {
-        if self.talk.is_idle() && self.lost.is_none() {
+        if self.talk.is_idle() && self.back.lost.is_none() {
             match self.encode(fields.split('\0')).await {
                 Ok(encoded) => return Ok(encoded.join(&0)),
                 Err(Stop::Ended) => return Err(Ended),
@@ -154,7 +152,7 @@ impl<C: Client> RelayedSession<'_, C> {
             format!("(pg_catalog.encode({bytes}, 'hex'))")
         };
         let questions = Vec::from_iter(texts.into_iter().map(question)).join(", ");
-        let answers = self.inquire_upstream(&format!("VALUES {questions}")).await?;
+        let answers = self.inquire(&format!("VALUES {questions}")).await??;
         Ok(answers.into_iter().flatten().flatten().map(|hex| unhex(&hex)).collect())
     }
 }

@@ -7,12 +7,12 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use tokio::time::timeout;
 use tributary_follow::Candidate;
+use tributary_scan::after_first_word;
 use tributary_value::wire::{Format, write_data_row};
 use tributary_value::{Type, Value};
 
 use super::local::{Attempt, Stop};
 use super::routes::Route;
-use super::scan::after_first_word;
 use super::{Client, RelayedSession};
 use crate::codec::Body;
 use crate::queries::SURVEY_PATIENCE;
@@ -81,7 +81,7 @@ impl<C: Client> RelayedSession<'_, C> {
         if self.talk.has_other_encoding {
             lines.iter_mut().for_each(|line| *line = line.replace(|it: char| !it.is_ascii(), "?"));
         }
-        self.footnote = Some(Footnote { lines, ahead, is_instead });
+        self.front.footnote = Some(Footnote { lines, ahead, is_instead });
         Ok(())
     }
 

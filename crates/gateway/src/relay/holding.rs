@@ -8,18 +8,16 @@ use std::pin::pin;
 use std::task::Poll;
 use std::time::Duration;
 
-use bytes::BytesMut;
 use tokio::time::{Instant, sleep, timeout};
 use tributary_follow::{LEASE, Need};
 use tributary_host::Bug;
 use tributary_host::workers::Presence;
+use tributary_scan::{Effects, has_word};
 use tributary_upstream::put_message;
 use tributary_value::{SqlError, SqlState};
 
 use super::buffers::poll_drain;
-use super::commands::has_word;
 use super::local::{Attempt, HeldResult};
-use super::scan::Effects;
 use super::vet::{MONOTONIC, is_off};
 use super::{Client, Ended, RelayedSession};
 use crate::Risk;
@@ -69,7 +67,7 @@ impl<C: Client> RelayedSession<'_, C> {
         // Roles are shared by all databases.
         if committed.defines && freshness.may_hide_commits() {
             *owed = Some(Need::Everything);
-        } else if committed.writes && self.is_in_database && freshness.do_results_wait() {
+        } else if committed.writes && self.login.is_in_database && freshness.do_results_wait() {
             *owed = (*owed).max(Some(Need::Tables));
         }
     }
@@ -152,15 +150,17 @@ impl<C: Client> RelayedSession<'_, C> {
 
     fn has_moved(&mut self) -> bool {
         let cluster = &self.shared().cluster;
-        if self.address_checked != cluster.catalog_version() {
+        if self.login.address_checked != cluster.catalog_version() {
             let catalog = cluster.catalog();
             catalog.upstream.iter().for_each(|it| self.talk.note_labels(it.stamp_of_labels()));
             let now = catalog.upstream.as_ref().map(|upstream| &upstream.server);
             // Whether its commits wait for the caches was settled by the database that was followed at its login.
-            if now.is_some_and(|it| !it.is_at(self.server) || it.database != self.server.database) {
+            if now.is_some_and(|it| {
+                !it.is_at(self.login.server) || it.database != self.login.server.database
+            }) {
                 return true;
             }
-            self.address_checked = catalog.version;
+            self.login.address_checked = catalog.version;
         }
         self.freshness().is_left_behind()
     }
@@ -185,17 +185,19 @@ impl<C: Client> RelayedSession<'_, C> {
             }
             shown.await;
         });
-        let is_leaving = self.holding.has_said_goodbye || self.has_finished;
-        if self.talk.may_idle_in_block() && !(is_leaving || self.is_for_replication) {
+        let is_leaving = self.holding.has_said_goodbye || self.front.has_finished;
+        if self.talk.may_idle_in_block() && !(is_leaving || self.login.is_for_replication) {
             if timeout(BRIEF, &mut shown).await.is_ok() {
                 return;
             }
-            if let Some(backend) = self.backend.as_mut().filter(|_| self.requests.passing == 0) {
+            if let Some(backend) =
+                self.back.wire.as_mut().filter(|_| self.front.requests.passing == 0)
+            {
                 put_message(&mut self.talk.to_send, b'H', &[]);
                 self.holding.has_stopped_timer = true;
                 // Whatever does not go at once goes with the next exchange, which also notices a failure.
                 poll_fn(|context| {
-                    let unsent = (&mut self.talk.to_send, &mut self.is_unflushed[1]);
+                    let unsent = (&mut self.talk.to_send, &mut self.back.is_unflushed);
                     _ = poll_drain(&mut backend.stream, unsent, context);
                     Poll::Ready(())
                 })
@@ -206,7 +208,9 @@ impl<C: Client> RelayedSession<'_, C> {
     }
 
     fn must_ask_if_monotonic(&self) -> bool {
-        self.holding.may_opt_out && !self.reader.knows_if_monotonic() && self.talk.status() != b'E'
+        self.holding.may_opt_out
+            && self.standing.monotonic().is_none()
+            && self.talk.status() != b'E'
     }
 
     pub(super) fn has_chores_of_holding(&self) -> bool {
@@ -215,18 +219,14 @@ impl<C: Client> RelayedSession<'_, C> {
 
     pub(super) async fn do_chores_of_holding(&mut self) -> Attempt<()> {
         if std::mem::take(&mut self.holding.has_stopped_timer) {
-            let mut aside = BytesMut::new();
-            self.sync(&mut aside).await?;
-            self.out.0.extend_from_slice(&aside);
+            self.sync().await?;
         }
         if self.must_ask_if_monotonic() {
             // Unlike a vetting, this takes no snapshot. It fails if the session has never had the setting.
-            let mut aside = BytesMut::new();
-            let shown = self.inquire(&format!("SHOW {MONOTONIC}"), &mut aside).await?;
-            self.out.0.extend_from_slice(&aside);
+            let shown = self.inquire(&format!("SHOW {MONOTONIC}")).await?;
             self.holding.may_opt_out = shown.is_ok();
             let is_monotonic = !shown.iter().flatten().flatten().flatten().any(|it| is_off(it));
-            self.reader.shown_monotonic = Some(is_monotonic);
+            self.standing.doubt(false).shown_monotonic = Some(is_monotonic);
             if is_monotonic {
                 // It may not have been noting what it read.
                 self.seen = self.freshness().floor();

@@ -6,7 +6,8 @@
 
 use std::time::Duration;
 
-use super::commands::has_word;
+use tributary_scan::has_word;
+
 use super::local::Attempt;
 use super::{Client, RelayedSession};
 
@@ -43,17 +44,17 @@ impl Keepalives {
 
 impl<C: Client> RelayedSession<'_, C> {
     pub(super) fn begin_keepalives(&mut self, startup: &[u8]) {
-        self.keepalives.note(startup);
+        self.front.keepalives.note(startup);
         self.probe_client(SETTINGS.map(|it| it.1));
     }
 
     /// `SHOW` takes no snapshot, and gives these as bare numbers. Over a Unix socket they are all zero.
     pub(super) async fn renew_keepalives(&mut self) -> Attempt<()> {
-        self.keepalives.may_have_changed = false;
-        self.keepalives.are_provisional = self.talk.in_upstream_block();
+        self.front.keepalives.may_have_changed = false;
+        self.front.keepalives.are_provisional = self.talk.in_upstream_block();
         let mut values = [0; 4];
         for (value, (name, usual)) in values.iter_mut().zip(SETTINGS) {
-            let shown = self.inquire_upstream(&format!("SHOW {name}")).await?;
+            let shown = self.inquire(&format!("SHOW {name}")).await??;
             let shown = shown.into_iter().flatten().flatten().find_map(|it| it.parse().ok());
             *value = shown.filter(|it| *it > 0).unwrap_or(usual);
         }

@@ -14,13 +14,13 @@ use bytes::BytesMut;
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
+use tributary_scan::as_name;
 use tributary_schema::Server;
 use tributary_upstream::{
     Connection, KEEPALIVE_SETTINGS, Message, Wire, prove_by_scram, put_message,
 };
 use tributary_value::{SqlError, SqlResult, SqlState};
 
-use super::scan::as_name;
 use super::{Client, LOGIN_PATIENCE};
 use crate::codec::Body;
 use crate::wire::CANCEL_REQUEST;

@@ -5,18 +5,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::BytesMut;
 use tokio::time::Instant;
 use tributary_follow::{Candidate, Follow};
+use tributary_scan::Kind;
 use tributary_schema::{Catalog, Field, Upstream};
 use tributary_sql::{Statement, Watch};
-use tributary_upstream::Rows;
 use tributary_value::{Row, SqlError, SqlResult, SqlState, Type, Value, planning};
 
 use super::caches::Edit;
 use super::local::{Attempt, Stop};
 use super::routes::{LIMITS, declared_types};
-use super::scan::Kind;
 use super::{Client, RelayedSession};
 use crate::codec::{Body, RowDescription};
 use crate::ledger::AskUsage;
@@ -77,7 +75,8 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     /// After `unfollow`, a session that is still open only relays.
     pub(super) fn catalog(&self) -> Attempt<(Arc<Catalog>, Arc<Upstream>)> {
         let catalog = self.shared().cluster.catalog();
-        let upstream = catalog.upstream.clone().filter(|it| Some(it.position) == self.following);
+        let upstream =
+            catalog.upstream.clone().filter(|it| Some(it.position) == self.login.following);
         Ok((catalog, upstream.ok_or(Stop::RelayedSession)?))
     }
 
@@ -230,10 +229,10 @@ impl<'a, C: Client> RelayedSession<'a, C> {
 
     /// `None` if PostgreSQL may not answer, which is when an operator most needs Tributary's tables.
     async fn statement_timeout(&mut self) -> Attempt<Option<Duration>> {
-        if self.lost.is_some() || !self.freshness().is_leased() && self.has_caches() {
+        if self.back.lost.is_some() || !self.freshness().is_leased() && self.has_caches() {
             return Ok(None);
         }
-        let mut rows = self.inquire_upstream("SHOW statement_timeout").await?;
+        let mut rows = self.inquire("SHOW statement_timeout").await??;
         Ok(rows.pop().and_then(|mut row| staleness::parse(&row.pop()??)))
     }
 
@@ -244,7 +243,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             tributary_follow::sender_of("oid")
         );
         let roles = self.inquire_texts(&question).await?.into_iter().flatten();
-        Ok(Some(roles.chain([self.user.clone()]).collect()))
+        Ok(Some(roles.chain([self.login.user.clone()]).collect()))
     }
 
     /// Only the login itself, if `own` would show no more to its other roles, or PostgreSQL may not answer.
@@ -254,26 +253,11 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         let could_show_more = text.contains("queries")
             || text.contains("caches")
                 && self.freshness().is_leased()
-                && motives.any(|it| !it.senders.contains(&self.user));
-        match could_show_more && self.lost.is_none() {
+                && motives.any(|it| !it.senders.contains(&self.login.user));
+        match could_show_more && self.back.lost.is_none() {
             true => self.viewer().await,
-            false => Ok(Some([self.user.clone()].into())),
+            false => Ok(Some([self.login.user.clone()].into())),
         }
-    }
-
-    pub(super) async fn ask_upstream(&mut self, sql: &str) -> Attempt<Rows> {
-        let mut aside = BytesMut::new();
-        let answer = self.ask(sql, &mut aside).await?;
-        self.out.0.extend_from_slice(&aside);
-        Ok(answer?)
-    }
-
-    /// As [`Self::ask_upstream`], but an error does not fail the client's transaction.
-    pub(super) async fn inquire_upstream(&mut self, sql: &str) -> Attempt<Rows> {
-        let mut aside = BytesMut::new();
-        let answer = self.inquire(sql, &mut aside).await?;
-        self.out.0.extend_from_slice(&aside);
-        Ok(answer?)
     }
 
     async fn evict_cache(&mut self, name: &str, own: &Own, upstream: &Upstream) -> Attempt<()> {

@@ -8,13 +8,12 @@ use std::task::Poll;
 use std::time::Duration;
 
 use tokio::time::{Instant, timeout_at};
+use tributary_scan::{Kind, Script, Traits};
 
 use super::buffers::{poll_drain, size_of_message};
 use super::conversation::Turn;
 use super::local::Outcome;
-use super::scan::{Kind, Traits};
-use super::script::Script;
-use super::{BACKLOG_BYTES, Client, Ended, HELD_BYTES, RelayedSession, SURELY_RECEIVED};
+use super::{BACKLOG_BYTES, Client, Ended, HELD_BYTES, RelayedSession};
 use crate::codec::{Body, messages};
 
 /// How long a statement waits for the end of its batch, without which no cache can answer it.
@@ -33,63 +32,64 @@ enum Next {
 
 impl<C: Client> RelayedSession<'_, C> {
     pub(super) async fn take_requests(&mut self) -> Result<(), Ended> {
-        let mut until = self.unended.take().map(|it| it.1);
-        if !self.requests.buffer.is_empty() {
+        let mut until = self.front.unended.take().map(|it| it.1);
+        if !self.front.requests.buffer.is_empty() {
             // The next batch may wait for a lock, whose holder waits for these replies.
-            let (client, out) = (&mut self.client, &mut self.out.0);
-            let [is_unflushed, _] = &mut self.is_unflushed;
+            let (client, out) = (&mut self.front.stream, &mut self.out.0);
+            let is_unflushed = &mut self.front.is_unflushed;
             _ = poll_fn(|context| Poll::Ready(poll_drain(client, (out, is_unflushed), context)))
                 .await;
         }
         while self.out.0.len() < BACKLOG_BYTES && self.talk.to_send.len() < BACKLOG_BYTES {
-            if !self.requests.pass_on(&mut self.talk.to_send) {
+            if !self.front.requests.pass_on(&mut self.talk.to_send) {
                 break;
             }
             self.talk.mark_failed_copy();
-            let may_answer = self.talk.is_idle() && self.replies.passing == 0;
+            let may_answer = self.talk.is_idle() && self.back.replies.passing == 0;
             if may_answer && let Some(piece) = self.script.next(self.talk.status()) {
                 self.answer_or_forward(&piece).await?;
                 continue;
             }
             let is_next = self.script.is_empty() || self.talk.is_copying();
-            let Some(message) = self.requests.peek()?.filter(|_| is_next) else { break };
+            let Some(message) = self.front.requests.peek()?.filter(|_| is_next) else { break };
             match self.talk.turn_of(message) {
                 Turn::Now => {}
                 Turn::Later => break,
                 Turn::Never => {
-                    self.added_flushes = 0;
-                    self.requests.take()?;
-                    self.requests.is_dropping = true;
+                    self.front.added_flushes = 0;
+                    self.front.requests.take()?;
+                    self.front.requests.is_dropping = true;
                     continue;
                 }
             }
             match self.next_batch()? {
                 Next::Incomplete => break,
                 Next::Unended(size) => {
-                    self.unended = Some((size, until.unwrap_or_else(|| Instant::now() + PAUSE)));
+                    self.front.unended =
+                        Some((size, until.unwrap_or_else(|| Instant::now() + PAUSE)));
                     break;
                 }
                 _ if self.must_wait_for_commit() => break,
                 Next::Whole(size) if may_answer => {
-                    let batch = self.requests.buffer.split_to(size);
+                    let batch = self.front.requests.buffer.split_to(size);
                     let used = self.answer_or_forward(&batch).await?;
-                    self.requests.put_back(batch, used);
+                    self.front.requests.put_back(batch, used);
                 }
                 Next::Whole(size) => {
-                    let buffer = std::mem::take(&mut self.requests.buffer);
+                    let buffer = std::mem::take(&mut self.front.requests.buffer);
                     let is_worth_waiting =
                         self.may_be_answered(&buffer[..size]) || self.may_migrate(&buffer[..size]);
-                    self.requests.buffer = buffer;
+                    self.front.requests.buffer = buffer;
                     if is_worth_waiting {
                         break;
                     }
-                    let batch = self.requests.buffer.split_to(size);
+                    let batch = self.front.requests.buffer.split_to(size);
                     let used = self.forward_batch(&batch)?;
-                    self.requests.put_back(batch, used);
+                    self.front.requests.put_back(batch, used);
                 }
                 Next::Foreign => {
-                    let Some(message) = self.requests.take()? else { break };
-                    self.forward(&message, self.requests.passing == 0)?;
+                    let Some(message) = self.front.requests.take()? else { break };
+                    self.forward(&message, self.front.requests.passing == 0)?;
                 }
             }
             until = None;
@@ -105,9 +105,9 @@ impl<C: Client> RelayedSession<'_, C> {
         (size, until): (usize, Instant),
     ) -> Result<bool, Ended> {
         if Instant::now() >= until {
-            let rest = self.requests.buffer.split_off(size);
-            self.requests.buffer.extend(b"H\0\0\0\x04".iter().chain(&rest));
-            self.added_flushes += 1;
+            let rest = self.front.requests.buffer.split_off(size);
+            self.front.requests.buffer.extend(b"H\0\0\0\x04".iter().chain(&rest));
+            self.front.added_flushes += 1;
             return Ok(true);
         }
         if self.is_listening() {
@@ -119,15 +119,15 @@ impl<C: Client> RelayedSession<'_, C> {
     /// What is put off needs the connection for itself at the commit, so nothing is pipelined
     /// behind a batch that may be that commit. The messages of a `COPY` are not held up.
     fn must_wait_for_commit(&self) -> bool {
-        !(self.put_off.is_empty() || self.talk.is_idle() || self.talk.is_mid_batch())
-            && match self.requests.buffer.first() {
+        !(self.put_off.edits.is_empty() || self.talk.is_idle() || self.talk.is_mid_batch())
+            && match self.front.requests.buffer.first() {
                 Some(b'S' | b'X') => !self.talk.is_copying(),
                 tag => matches!(tag, Some(b'B'..=b'F' | b'P' | b'Q')),
             }
     }
 
     fn next_batch(&self) -> Result<Next, Ended> {
-        let (buffer, mut at, mut is_bound) = (&self.requests.buffer, 0, false);
+        let (buffer, mut at, mut is_bound) = (&self.front.requests.buffer, 0, false);
         let mut so_far = Next::Incomplete;
         while let Some(size) = size_of_message(&buffer[at..])? {
             let (tag, end) = (buffer[at], at + size);
@@ -161,13 +161,13 @@ impl<C: Client> RelayedSession<'_, C> {
 
     /// Returns how much of the batch it has dealt with.
     async fn answer_or_forward(&mut self, batch: &[u8]) -> Result<usize, Ended> {
-        if !self.put_off.is_empty() {
+        if !self.put_off.edits.is_empty() {
             Box::pin(self.commit_ahead_of(batch)).await?;
         }
         match self.answer(batch).await? {
             Outcome::Answered(used) => {
                 if used == batch.len() {
-                    self.added_flushes = 0;
+                    self.front.added_flushes = 0;
                 }
                 return Ok(used);
             }
@@ -213,7 +213,7 @@ impl<C: Client> RelayedSession<'_, C> {
     }
 
     fn forward(&mut self, message: &[u8], is_whole: bool) -> Result<(), Ended> {
-        if self.lost.is_some() {
+        if self.back.lost.is_some() {
             return Err(Ended);
         }
         let (tag, mut body) = (message[0], Body(&message[5..]));
@@ -224,7 +224,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 agreed = self.route(body.0);
                 // The client may be told of columns that the caches do not have yet.
                 let has_cache = agreed.as_ref().is_some_and(|route| route.cached.is_some());
-                if has_cache || (effects.reads && self.reader.is_monotonic()) {
+                if has_cache || (effects.reads && self.standing.is_monotonic()) {
                     self.seen = self.freshness().floor();
                 }
             }
@@ -234,24 +234,24 @@ impl<C: Client> RelayedSession<'_, C> {
             self.seek_agreement(name);
         }
         if matches!(tag, b'Q' | b'S') {
-            self.last_sent_under = self.shared().cluster.catalog_version();
+            self.back.last_sent_under = self.shared().cluster.catalog_version();
             // Not for caches that have just gone, which may be because the witness is forbidden.
-            self.talk.calls_witnesses = self.following.is_some()
-                && self.shared().relaying.witness_refused.load(Relaxed) < self.last_sent_under
+            self.talk.calls_witnesses = self.login.following.is_some()
+                && self.shared().relaying.witness_refused.load(Relaxed) < self.back.last_sent_under
                 && self.freshness().do_results_wait();
             self.talk.holds_reads =
-                self.reader.is_monotonic() && self.owes_what_is_shown() && !self.doubts_writes();
+                self.standing.is_monotonic() && self.owes_what_is_shown() && !self.doubts_writes();
         }
-        self.reader.close_portal();
+        self.reader.portal = None;
         self.note_suspect(message);
         if matches!(tag, b'P' | b'Q') {
-            self.keepalives.note(message);
+            self.front.keepalives.note(message);
             self.holding.note(message);
         }
         if self.talk.is_idle() && !self.talk.in_upstream_block() {
-            self.transaction_sent = Instant::now();
+            self.back.transaction_sent = Instant::now();
         }
-        self.note_sent(message.len());
+        self.back.note_sent(message.len());
         let (sent, is_first) = (self.talk.to_send.len(), self.talk.has_no_commit_under_way());
         let kind = self.talk.send(message, is_whole, agreed);
         if matches!(tag, b'B' | b'F' | b'Q')
@@ -263,12 +263,12 @@ impl<C: Client> RelayedSession<'_, C> {
             return Err(self.refuse_write(is_first && self.script.is_empty()));
         }
         match tag {
-            b'H' if self.added_flushes > 0 => {
-                self.added_flushes -= 1;
+            b'H' if self.front.added_flushes > 0 => {
+                self.front.added_flushes -= 1;
                 self.talk.note_our_flush();
             }
-            b'H' if self.talk.note_flush() => self.completion.flush(&mut self.out.0),
-            b'S' => self.added_flushes = 0,
+            b'H' if self.talk.note_flush() => self.front.completion.flush(&mut self.out.0),
+            b'S' => self.front.added_flushes = 0,
             b'Q' => self.glimpse_query(Body(&message[5..])),
             b'B' => self.glimpse_bind(Body(&message[5..])),
             _ => {}
@@ -286,12 +286,5 @@ impl<C: Client> RelayedSession<'_, C> {
         } else {
             Ok(())
         }
-    }
-
-    fn note_sent(&mut self, bytes: usize) {
-        if self.unread <= SURELY_RECEIVED && self.unread + bytes > SURELY_RECEIVED {
-            self.mind_silence(false);
-        }
-        self.unread += bytes;
     }
 }

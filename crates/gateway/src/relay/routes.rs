@@ -12,6 +12,7 @@ use bytes::{BufMut, Bytes};
 use parking_lot::RwLock;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use tributary_follow::{Admitted, tables_of};
+use tributary_scan::Traits;
 use tributary_schema::{Aggregate, AggregateFunction, Catalog, Field, Query, Rel};
 use tributary_sql::{Parsed, Statement};
 use tributary_upstream::{Message, identifier};
@@ -21,7 +22,6 @@ use tributary_value::wire::Format;
 use tributary_value::{Expr, SqlError, SqlResult, Type, Value, Zone};
 
 use super::local::SharedProofs;
-use super::scan::Traits;
 use crate::codec::{Body, Output, is_instant};
 use crate::prepared::Prepared;
 use crate::{Account, Shared};

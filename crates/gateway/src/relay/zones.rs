@@ -10,7 +10,6 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use bytes::BytesMut;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tributary_upstream::literal;
@@ -52,10 +51,10 @@ fn question(zone: &Zone) -> String {
 impl<C: Client> RelayedSession<'_, C> {
     /// Makes the session's vetting cover `zones`.
     pub(super) async fn vet_zones(&mut self, zones: Vec<Zone>) -> Result<(), Ended> {
-        let server = self.reader.vetted.as_ref().map(|it| it.server.clone()).unwrap_or_default();
+        let server = self.standing.vetting().map(|it| it.server.clone()).unwrap_or_default();
         for zone in zones {
             let agrees = self.has_our_rules(&zone, &server).await?;
-            if let Some(vetted) = &mut self.reader.vetted {
+            if let Some(vetted) = self.standing.vetting_mut() {
                 vetted.zones.push((zone, agrees));
             }
         }
@@ -70,9 +69,8 @@ impl<C: Client> RelayedSession<'_, C> {
         if let Some(agrees) = verdicts.lock().get(zone.name()).filter(holds).map(|it| it.agrees) {
             return Ok(agrees);
         }
-        let (mut aside, given) = (BytesMut::new(), Instant::now());
-        let answer = self.inquire(&question(zone), &mut aside).await?;
-        self.out.0.extend_from_slice(&aside);
+        let given = Instant::now();
+        let answer = self.inquire(&question(zone)).await?;
         let Ok(rows) = answer else { return Ok(false) };
         let agrees = rows == [[Some("t".to_owned())]];
         let verdict = Verdict { incarnation: incarnation.into(), given, agrees };

@@ -9,315 +9,44 @@
 //! query commits by itself, so it is sent in the extended protocol to make room for one. Where every
 //! read waits as a write does, none is needed until a cache is to answer in the same transaction. It is then asked apart.
 //!
-//! Invariants: a named statement is known here only once PostgreSQL has accepted it, and is forgotten
-//! as soon as PostgreSQL may have freed it. One that is not known is relayed, and may do anything.
-//! A batch that reads, or has a literal parsed, is taken to have written, unless its witness says otherwise.
+//! Invariant: every message that is sent belongs to a listed batch, and each has its effects before any reply to it.
 
+mod batch;
 mod ours;
 mod recheck;
 mod replies;
+mod statements;
 mod turns;
 mod withheld;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
+use bytes::BytesMut;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::time::Instant;
-use tributary_upstream::{Message, Rows, put_message};
+use tributary_scan::{Effects, Kind, Parsing, Traits, as_name, has_ascii_trails};
+use tributary_upstream::{Rows, put_message};
 use tributary_value::SqlError;
 
+use self::batch::{Batch, Describer, End, Parse, Witness};
+pub use self::batch::{Finished, Timed};
 pub use self::ours::{
-    STAND_IN, Seal, close_own_portal, put_own_definition, put_own_plan, put_own_read,
-    put_own_statement,
+    STAND_IN, Seal, close_own_bearings, close_own_portal, put_own_definition, put_own_plan,
+    put_own_read, put_own_statement,
 };
+pub use self::statements::{Keeping, Statement};
 use self::turns::Copying;
 pub use self::turns::Turn;
 pub use self::withheld::SpentPortal;
 use self::withheld::Withheld;
 use super::completion::Answering;
 use super::glimpses::Glimpses;
-use super::indirect::Indirect;
 use super::routes::Route;
-use super::scan::{Effects, Frees, Kind, Parsing, Traits, as_name, has_ascii_trails};
 use crate::codec::{Body, messages};
 use crate::session::Name;
 
-/// No more statements are remembered while those that are take this much.
-const MAX_STATEMENT_BYTES: usize = 64 << 20;
 const WITNESS: &str = "SELECT pg_catalog.txid_current_if_assigned()";
 const WRITTEN: &str = "written";
-/// A `DataRow` of one null.
-const NO_ID: &[u8] = b"D\0\0\0\x0a\0\x01\xff\xff\xff\xff";
-
-#[derive(Clone)]
-pub struct Statement {
-    /// The body of its `Parse`, from after the name. Empty if it can have nothing to do with a cache.
-    pub definition: Bytes,
-    pub traits: Traits,
-    /// The last way in which it was understood here.
-    pub route: Option<Arc<Route>>,
-    /// One whose parameters and columns are known to be those that the client expects.
-    pub agreed: Option<Arc<Route>>,
-    /// Whether the time zone or the order of dates has changed since it was prepared.
-    pub predates_settings: bool,
-    /// Whether it has a string, and enums' labels have changed since. PostgreSQL keeps the value that it meant then.
-    pub predates_labels: bool,
-    pub keeping: Keeping,
-    /// For one of Tributary's: whether a `DEALLOCATE` was sent, which may have failed.
-    pub may_be_freed: bool,
-    /// The description that a kept result has shown the client, if it is withheld.
-    pub told: Option<Bytes>,
-}
-
-/// Whether a statement has the parameters and columns of the kept shape with this number.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Keeping {
-    Unknown,
-    Agreed(u64),
-    Disagreed(u64),
-}
-
-impl Statement {
-    pub fn new(definition: &[u8]) -> Statement {
-        let mut body = Body(definition);
-        let mut traits = body.name().map_or(Traits::UNKNOWN, Traits::of);
-        // A parameter may be of a domain, whose check can do anything.
-        traits.effects.reads =
-            traits.effects.reads || traits.kind == Kind::Select && body.declared_types().is_err();
-        let is_needed = !matches!(traits.kind, Kind::Other | Kind::Script)
-            || Body(definition).name().is_ok_and(|text| Indirect::of(text).is_some());
-        let definition = if is_needed { Bytes::copy_from_slice(definition) } else { Bytes::new() };
-        Statement {
-            definition,
-            traits,
-            route: None,
-            agreed: None,
-            predates_settings: false,
-            predates_labels: false,
-            keeping: Keeping::Unknown,
-            may_be_freed: false,
-            told: None,
-        }
-    }
-
-    /// In the session's encoding.
-    pub fn text(&self) -> Option<&[u8]> {
-        Body(&self.definition).name().ok()
-    }
-
-    pub fn is_own(&self) -> bool {
-        self.traits.kind == Kind::Own
-    }
-
-    fn bytes(&self) -> usize {
-        256 + self.definition.len()
-    }
-}
-
-#[derive(Clone, Copy, Default, PartialEq)]
-enum End {
-    #[default]
-    Open,
-    Sync,
-    /// A simple query or a function call, which PostgreSQL skips after an error in the extended protocol.
-    Query,
-}
-
-#[derive(Clone, Copy, Default, PartialEq)]
-enum Witness {
-    #[default]
-    Absent,
-    /// Its replies follow those to the client's messages.
-    Called,
-    SawWrite,
-    SawNoWrite,
-    /// The session may not call its function.
-    Refused,
-}
-
-#[derive(Default)]
-pub struct Batch {
-    effects: Effects,
-    end: End,
-    /// Whether the last statement that it bound, or has since had a literal of parsed, is a query. After
-    /// anything else, a witness might be in another transaction, or fix the snapshot of one too soon.
-    ends_in_query: bool,
-    has_bound_query: bool,
-    has_bound_copy: bool,
-    has_parsed_literal: bool,
-    /// A function can put any query or write in the place of a named statement, however harmless that was.
-    has_bound_name: bool,
-    may_have_run_replacement: bool,
-    /// The last that it bound. Any other may be from an earlier batch, and show rows or write.
-    portal: Option<Name>,
-    witness: Witness,
-    /// Whether the client sent it as a simple query, and expects the replies to one.
-    is_translated: bool,
-    /// One for each `Parse` that has not been answered.
-    parses: VecDeque<Parse>,
-    /// How many of its messages of the extended protocol have not been answered.
-    unanswered: usize,
-    /// How many such messages the client has sent since its last `Flush`.
-    unflushed: usize,
-    /// Whether a `Flush` of ours has been sent in it.
-    is_prompted: bool,
-    is_skipping: bool,
-    has_failed: bool,
-    may_be_denied: bool,
-    has_said_commit: bool,
-    has_said_rollback: bool,
-    /// Whether a reply has acknowledged a commit, and nothing has been made to wait for it yet.
-    has_early_commit: bool,
-    /// The same for one that has begun a statement's rows, or ended its result.
-    has_early_result: bool,
-    is_amid_rows: bool,
-    /// Whether it has had any reply that could show a commit. A statement's cancellation shows none.
-    has_told: bool,
-    /// One for each `Describe` of a statement that has not been answered.
-    describes: VecDeque<Describer>,
-    /// Ours, between its parameters and its columns.
-    describing: Option<Describer>,
-    /// These have the parameters that they should. If it succeeds, they have the columns too.
-    agreements: Vec<Agreement>,
-    timed: Option<Timed>,
-    glimpses: Glimpses,
-    /// Whether it may run anything but a query, such as a `BEGIN` or a `COPY`.
-    has_more_than_queries: bool,
-    /// The rows so far, if it is a recheck and so none of the client's.
-    recheck: Option<Rows>,
-    /// That recheck's, until PostgreSQL has repeated it.
-    seal: Option<Seal>,
-}
-
-/// That PostgreSQL understands the statement of this name as this route does.
-type Agreement = (Name, Arc<Route>);
-
-/// Why a statement is being described.
-enum Describer {
-    Client,
-    Agreement(Agreement),
-    /// It was withheld, and the client was told the columns of this route.
-    Doubt(Arc<Route>),
-    /// The same, for those of a kept result.
-    KeptDoubt(Bytes),
-}
-
-impl Describer {
-    /// Whether the client was told of other columns than the body of this `RowDescription` has.
-    fn is_outdated(&self, description: &[u8]) -> bool {
-        let columns = |body| Message { tag: b'T', body }.columns();
-        match self {
-            Describer::Doubt(route) => !route.gives(description),
-            Describer::KeptDoubt(told) => {
-                columns(told.clone()) != columns(Bytes::copy_from_slice(description))
-            }
-            Describer::Client | Describer::Agreement(_) => false,
-        }
-    }
-}
-
-impl Batch {
-    /// Whether a reply is to a message that we added. If so, it is taken note of.
-    fn hides(&mut self, message: &[u8], is_answer: bool) -> bool {
-        let tag = message[0];
-        if self.witness != Witness::Absent && self.unanswered == 0 {
-            let is_denial = || message.split(|byte| *byte == 0).any(|field| field == b"C42501");
-            self.witness = match (tag, self.witness) {
-                _ if message == NO_ID => Witness::SawNoWrite,
-                (b'D', _) => Witness::SawWrite,
-                (b'E', Witness::Called) if is_denial() => Witness::Refused,
-                (_, known) => known,
-            };
-            return is_answer || tag == b'D';
-        }
-        if tag == b't'
-            && let Some(describer) = self.describes.pop_front()
-            && !matches!(describer, Describer::Client)
-        {
-            if let Describer::Agreement(agreement) = &describer
-                && agreement.1.takes(&message[5..])
-            {
-                self.agreements.push(agreement.clone());
-            }
-            self.describing = Some(describer);
-            return true;
-        }
-        let is_hidden = (is_answer && self.describing.take().is_some())
-            || (self.is_translated && matches!(tag, b'1'..=b'3' | b'n'));
-        self.unanswered = self.unanswered.saturating_sub(is_hidden.into());
-        is_hidden
-    }
-
-    fn may_have_written_unseen(&self, in_block: bool) -> bool {
-        let is_undone = self.has_failed && !in_block;
-        let is_cleared = self.witness == Witness::SawNoWrite || is_undone;
-        self.runs_code() && (self.has_said_commit || !is_cleared)
-    }
-
-    /// Whether it may run code of the database's own.
-    fn runs_code(&self) -> bool {
-        self.effects.reads || self.has_parsed_literal || self.may_have_run_replacement
-    }
-
-    fn is_pure(&self) -> bool {
-        self.timed.as_ref().is_some_and(|it| it.is_pure)
-            && !(self.has_bound_name || self.has_failed)
-    }
-
-    fn note_parsing(&mut self, parsing: Parsing) {
-        self.has_parsed_literal |= parsing != Parsing::Nothing;
-        self.ends_in_query |= parsing == Parsing::AsQuery;
-    }
-}
-
-/// A query that no cache served, so that one can be suggested.
-pub struct Timed {
-    pub route: Arc<Route>,
-    pub sent: Instant,
-    /// For the caches, before that.
-    pub waited: Duration,
-    /// Whether its batch runs no other statement.
-    pub is_alone: bool,
-    /// Whether it is also outside any transaction, and is known to run no code of the database's own.
-    pub is_pure: bool,
-    /// A hash of its batch, which tells it from the same query with other arguments.
-    pub arguments: u64,
-    /// As in its [key](tributary_kept::Key), if its result might be kept.
-    pub asked: Option<u64>,
-    pub trial: Option<super::local::Trial>,
-    pub bytes: usize,
-}
-
-struct Parse {
-    name: Name,
-    statement: Option<Statement>,
-    is_hidden: bool,
-}
-
-/// What a batch came to.
-pub struct Finished {
-    pub effects: Effects,
-    /// What was done by any transaction that it ended.
-    pub committed: Effects,
-    /// What a rollback to a savepoint may have undone.
-    pub undone: Effects,
-    pub has_failed: bool,
-    /// Whether that was other than for a constraint or a conflict, and so could be for a lost right or name.
-    pub may_be_denied: bool,
-    /// Whether an explicit transaction was committed.
-    pub has_said_commit: bool,
-    /// Whether it failed only because the witness may not be called.
-    pub is_witness_refused: bool,
-    /// Whether it cannot have changed the session, as with a pool's `SELECT 1`.
-    pub is_inert: bool,
-    /// Whether it only rolled back, or failed with nothing shown or committed that has yet to be held.
-    pub is_void: bool,
-    pub is_only_queries: bool,
-    pub timed: Option<Timed>,
-}
 
 pub enum Reply {
     Show,
@@ -528,87 +257,6 @@ impl Conversation {
         self.withheld.portal.take_if(|_| status == b'I');
     }
 
-    pub fn statement(&mut self, name: &[u8]) -> Option<&mut Statement> {
-        self.statements.get_mut(as_name(name))
-    }
-
-    /// The kind and definition of a statement, though its `Parse` may be unanswered.
-    pub fn definition_named(&mut self, name: &[u8]) -> Option<(Kind, Bytes)> {
-        let query = |it: &Statement| Some((it.traits.kind, it.definition.clone()));
-        match self.statements.get(as_name(name)) {
-            Some(statement) => query(statement),
-            None => query(
-                self.pending_parses().rfind(|it| *it.name == *as_name(name))?.statement.as_ref()?,
-            ),
-        }
-    }
-
-    fn remember(&mut self, name: &[u8], statement: Statement) {
-        let name = as_name(name);
-        self.remove(name);
-        if name.is_empty() || self.statement_bytes < MAX_STATEMENT_BYTES {
-            self.statement_bytes += name.len() + statement.bytes();
-            self.statements.insert(name.into(), statement);
-        }
-    }
-
-    fn remove(&mut self, name: &[u8]) {
-        let name = as_name(name);
-        let removed = self.statements.remove(name);
-        self.statement_bytes -= removed.map_or(0, |statement| name.len() + statement.bytes());
-        self.withheld.has_statement &= !name.is_empty();
-    }
-
-    fn pending_parses(&mut self) -> impl DoubleEndedIterator<Item = &mut Parse> {
-        self.batches.iter_mut().flat_map(|batch| &mut batch.parses)
-    }
-
-    fn forget(&mut self, name: &[u8]) {
-        self.remove(name);
-        if !name.is_empty() {
-            let parses = self.pending_parses().filter(|it| *it.name == *as_name(name));
-            parses.for_each(|it| it.statement = None);
-        } else if std::mem::take(&mut self.has_parsed_unnamed)
-            && let Some(last) = self.pending_parses().rfind(|it| it.name.is_empty())
-        {
-            last.statement = None;
-        }
-    }
-
-    /// Whether a statement that PostgreSQL holds by name could be answered without it.
-    pub fn has_answerable_names(&self) -> bool {
-        let is_answerable = |kind| !matches!(kind, Kind::Other | Kind::Script);
-        self.statements.iter().any(|(name, it)| !name.is_empty() && is_answerable(it.traits.kind))
-    }
-
-    /// Forgets the named statements that PostgreSQL, which must be idle, should have and has not.
-    pub fn keep_only(&mut self, is_held: impl Fn(&[u8]) -> bool) {
-        let named = self.statements.keys().filter(|name| !name.is_empty());
-        let freed: Vec<_> = named.filter(|name| !is_held(name)).cloned().collect();
-        freed.iter().for_each(|name| self.remove(name));
-        self.statements.values_mut().for_each(|it| it.may_be_freed = false);
-    }
-
-    fn free(&mut self, frees: &Frees) {
-        let is_freed = |name: &[u8]| match frees {
-            Frees::None => false,
-            Frees::One(freed) => name == as_name(freed),
-            Frees::All => !name.is_empty(),
-        };
-        let names = match frees {
-            Frees::None => return,
-            Frees::One(name) => vec![Name::from(as_name(name))],
-            Frees::All => self.statements.keys().cloned().collect(),
-        };
-        for name in names.iter().filter(|name| !name.is_empty()) {
-            match self.statement(name).filter(|it| it.is_own()) {
-                Some(own) => own.may_be_freed = true,
-                None => self.remove(name),
-            }
-        }
-        self.pending_parses().filter(|it| is_freed(&it.name)).for_each(|it| it.statement = None);
-    }
-
     /// The batch that the next message belongs to.
     fn open_batch(&mut self) -> &mut Batch {
         if !self.is_mid_batch() {
@@ -806,19 +454,5 @@ impl Conversation {
             b'Q' | b'F' => batch.end = End::Query,
             _ => (batch.unanswered, batch.unflushed) = (batch.unanswered + 1, batch.unflushed + 1),
         }
-    }
-
-    /// Makes sure that PostgreSQL has a statement, and says what it does.
-    fn uses(&mut self, name: &[u8]) -> Traits {
-        let name = as_name(name);
-        if name.is_empty() {
-            self.send_withheld_statement();
-        }
-        let Some(statement) = self.statements.get(name).filter(|it| !it.may_be_freed) else {
-            let parse = self.pending_parses().rfind(|parse| *parse.name == *name);
-            let statement = parse.and_then(|parse| parse.statement.as_ref());
-            return statement.map_or(Traits::UNKNOWN, |statement| statement.traits.clone());
-        };
-        statement.traits.clone()
     }
 }

@@ -12,6 +12,7 @@ use crate::relay::vet::BEARINGS;
 
 /// The name of our own statement and portal upstream, which no client would choose for one of its own.
 pub const OURS: &[u8] = b"tributary\x01relay\0";
+const OUR_BEARINGS: &[u8] = b"tributary\x01bearings\0";
 
 /// What PostgreSQL holds under the name of a statement of Tributary's, as the body of a `Parse`.
 pub const STAND_IN: &[u8] = b"DO $$BEGIN RAISE feature_not_supported USING MESSAGE = \
@@ -83,13 +84,35 @@ fn put_execution(out: &mut BytesMut, limit: u32) {
     close_own_portal(out);
 }
 
+/// For after a batch that took its bearings has failed.
+pub fn close_own_bearings(out: &mut BytesMut) {
+    put_message(out, b'C', &[b"S", OUR_BEARINGS]);
+}
+
 /// Also for after a statement of ours has failed in a transaction. Its portal lasts until the rollback.
 pub fn close_own_portal(out: &mut BytesMut) {
     put_message(out, b'C', &[b"P", OURS]);
 }
 
 impl Conversation {
-    /// Adds [`BEARINGS`] to a batch of ours.
+    /// Adds [`BEARINGS`] to a batch of ours, before and after the messages that are put `between`. Planning is most
+    /// of their cost, so they are planned once.
+    pub fn take_bearings_around<T>(&mut self, between: impl FnOnce(&mut BytesMut) -> T) -> T {
+        let out = &mut self.to_send;
+        let take = |out: &mut BytesMut| {
+            put_message(out, b'B', &[OURS, OUR_BEARINGS, &[0; 6]]);
+            put_execution(out, 0);
+        };
+        put_message(out, b'C', &[b"S", OUR_BEARINGS]);
+        put_message(out, b'P', &[OUR_BEARINGS, BEARINGS.as_bytes(), b"\0\0\0"]);
+        take(out);
+        let outcome = between(out);
+        take(out);
+        put_message(out, b'C', &[b"S", OUR_BEARINGS]);
+        outcome
+    }
+
+    /// Adds them once.
     pub fn take_bearings(&mut self) {
         put_own_query(&mut self.to_send, BEARINGS.as_bytes(), &[]);
     }

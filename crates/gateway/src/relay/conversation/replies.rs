@@ -3,10 +3,10 @@
 //! Invariant: a reply is hidden only if it answers a message that we added.
 
 use tokio::time::Instant;
+use tributary_scan::{Effects, untraced};
 use tributary_value::{SqlError, SqlState};
 
 use super::{Batch, Conversation, End, Finished, Parse, Reply, Witness};
-use crate::relay::scan::{Effects, untraced};
 
 /// The tags of statements that may have committed by the time that they complete.
 const COMMITTING: &[&[u8]] = &[b"COMMIT\0", b"COMMIT PREPARED\0", b"CALL\0", b"DO\0"];

@@ -9,12 +9,12 @@
 //!
 //! Invariant: each batch that is listed gets one `ReadyForQuery`, and no other comes.
 
+use tributary_scan::as_name;
 use tributary_upstream::put_message;
 use tributary_value::{SqlError, SqlState};
 
 use super::{Batch, Conversation, End, Reply, Statement, close_own_portal};
 use crate::codec::Body;
-use crate::relay::scan::as_name;
 
 /// The reason that we give for failing a `COPY`, which PostgreSQL repeats unless that had failed already.
 const INTRUSION: &str = "Tributary was sent an unexpected message during COPY from stdin";

@@ -5,17 +5,17 @@
 
 use std::hash::{DefaultHasher, Hasher};
 use std::sync::Arc;
+use std::time::Duration;
 
-use bytes::BytesMut;
 use tokio::time::Instant;
 use tributary_follow::sender_of;
+use tributary_scan::{Effects, Kind, Traits, untraced};
 use tributary_upstream::INCARNATION;
 
 use crate::codec::{Body, messages};
 use crate::relay::conversation::{Finished, Timed, put_own_statement};
 use crate::relay::login::parameters;
 use crate::relay::routes::Route;
-use crate::relay::scan::{Effects, Kind, Traits, untraced};
 use crate::relay::vet::{MONOTONIC, SessionState, is_off, session_state, setting};
 use crate::relay::{Client, Ended, RelayedSession};
 
@@ -48,8 +48,8 @@ fn names_one_statement(batch: &[u8]) -> bool {
 impl<C: Client> RelayedSession<'_, C> {
     /// Asks which role has logged in, before the client can run anything.
     pub(in crate::relay) async fn identify(&mut self, startup: &[u8]) -> Result<(), Ended> {
-        self.user = format!("unknown {}", self.shared().host.random());
-        if self.following.is_none() {
+        self.login.user = format!("unknown {}", self.shared().host.random());
+        if self.login.following.is_none() {
             return Ok(());
         }
         let oid = "pg_catalog.to_regrole(pg_catalog.quote_ident(SESSION_USER))::pg_catalog.oid";
@@ -58,36 +58,35 @@ impl<C: Client> RelayedSession<'_, C> {
         let state = if self.has_caches() { session_state() } else { "NULL".into() };
         let question =
             format!("SELECT {}, {}, {INCARNATION}, {state}", setting(MONOTONIC), sender_of(oid));
-        let (version, mut aside) = (self.shared().cluster.catalog_version(), BytesMut::new());
-        let (asked, rows) = (self.freshness().now(), self.ask(&question, &mut aside).await?);
-        self.out.0.extend_from_slice(&aside);
+        let version = self.shared().cluster.catalog_version();
+        let (asked, rows) = (self.freshness().now(), self.ask(&question).await?);
         let row = rows.ok().and_then(|mut rows| <[_; 4]>::try_from(rows.pop()?).ok());
         if let Some([monotonic, Some(sender), Some(server), state]) = row {
             self.holding.may_opt_out = monotonic.is_some_and(|it| is_off(&it));
             let settings = parameters(startup).filter(|it| it.0 != b"application_name");
             let login = [(sender.as_bytes(), server.as_bytes())].into_iter().chain(settings);
-            self.reader.likeness.login =
+            self.login.likeness.login =
                 login.flat_map(|it| [it.0, b"\0", it.1, b"\0"].concat()).collect();
-            self.reader.likeness.said = state.map(|it| (version, asked, SessionState(it)));
-            self.user = sender;
+            self.login.likeness.said = state.map(|it| (version, asked, SessionState(it)));
+            self.login.user = sender;
         }
         Ok(())
     }
 
     /// For a batch that is about to be relayed. `None` if it runs no query.
     pub(in crate::relay) fn begin_timing(&mut self, batch: &[u8]) -> Option<Timed> {
-        let route = self.reader.missed.take().or_else(|| self.first_query(batch))?;
+        let route = self.errand.missed.take().or_else(|| self.first_query(batch))?;
         let count = |tags: &[u8]| messages(batch).filter(|it| tags.contains(&it[0])).count();
         if self.talk.is_idle() && count(b"DQ") == 1 && count(b"EQ") <= 1 {
             self.reader.undescribed = Some(route.clone());
         }
-        let (arguments, asked) = (hash_of_arguments(batch), self.reader.sighted.take());
+        let (arguments, asked) = (hash_of_arguments(batch), self.errand.sighted.take());
         let is_alone = count(b"BQ") == 1 && count(b"EQ") == 1 && count(b"SQ") == 1;
-        let trial = self.reader.trial.take();
+        let trial = self.errand.trial.take();
         let is_limited = || messages(batch).any(|it| it[0] == b'E' && !it.ends_with(&[0; 4]));
         let trial = trial.and_then(|it| it.in_batch(is_alone, is_limited()));
         let is_alone = is_alone && names_one_statement(batch);
-        let is_pure = std::mem::take(&mut self.reader.is_pure)
+        let is_pure = std::mem::take(&mut self.errand.is_pure)
             && is_alone
             && self.talk.is_idle()
             && !self.talk.in_upstream_block()
@@ -96,7 +95,7 @@ impl<C: Client> RelayedSession<'_, C> {
             is_pure,
             route,
             sent: Instant::now(),
-            waited: self.reader.waiting_since.take().map(|it| it.elapsed()).unwrap_or_default(),
+            waited: self.errand.waiting_since.take().map(|it| it.elapsed()).unwrap_or_default(),
             is_alone,
             arguments,
             asked,
@@ -132,10 +131,17 @@ impl<C: Client> RelayedSession<'_, C> {
 
     pub(in crate::relay) fn account_for(&mut self, finished: &Finished) {
         let Effects { writes, isolates, alters_session, .. } = finished.effects;
-        self.reader.is_block_spoiled = self.talk.in_upstream_block()
-            && (self.reader.is_block_spoiled || writes || isolates || alters_session);
-        self.reader.undescribed = None;
-        self.reader.bill.opener.take_if(|_| !self.talk.in_upstream_block());
+        let reader = &mut self.reader;
+        reader.block.is_spoiled |= writes || isolates || alters_session;
+        if !self.talk.in_upstream_block() {
+            reader.block = Default::default();
+        }
+        (reader.undescribed, reader.heard) = (None, Some(Instant::now()));
+        if !finished.is_inert {
+            let has_cache = finished.timed.as_ref().filter(|it| it.route.cached.is_some());
+            reader.detour =
+                has_cache.map_or(Duration::ZERO, |it| reader.detour + it.sent.elapsed());
+        }
         if let Some(Timed { asked: Some(asked), sent, bytes, .. }) =
             finished.timed.as_ref().filter(|_| !finished.has_failed)
         {
@@ -147,9 +153,9 @@ impl<C: Client> RelayedSession<'_, C> {
         let account = route.account(self.shared());
         self.freshness().enter_relayed(sent.elapsed());
         match self.hindrance(route, finished) {
-            Some(reason) => account.note_hindered(&self.user, reason, sent.elapsed()),
+            Some(reason) => account.note_hindered(&self.login.user, reason, sent.elapsed()),
             None => {
-                account.note_sender(&self.user);
+                account.note_sender(&self.login.user);
                 account.note_uncached(*arguments, sent.elapsed(), *bytes);
             }
         }
@@ -161,7 +167,7 @@ impl<C: Client> RelayedSession<'_, C> {
             return Some("it, or what it was sent with, may write or take locks");
         }
         // While there is no cache there is no witness, and so every read seems to have written.
-        if self.reader.is_block_spoiled || self.talk.calls_witnesses && !self.talk.is_plain() {
+        if self.reader.block.is_spoiled || self.talk.calls_witnesses && !self.talk.is_plain() {
             return Some(
                 "its transaction has written, locked or set something, or is above READ COMMITTED",
             );
@@ -169,7 +175,7 @@ impl<C: Client> RelayedSession<'_, C> {
         if let Some(why) = self.why_wasteful(route, None) {
             return Some(why);
         }
-        let objection = self.reader.vetted.as_ref().filter(|it| it.version == route.version);
+        let objection = self.standing.vetting().filter(|it| it.version == route.version);
         let Some(cached) = &route.cached else {
             return route.objection.as_deref().or_else(|| objection?.hook.as_deref());
         };

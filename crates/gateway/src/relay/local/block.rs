@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use tokio::time::Instant;
-use tributary_follow::Floor;
+use tributary_follow::{Floor, LocalTime};
+use tributary_scan::Traits;
 use tributary_value::SqlState;
 
 use super::{Attempt, Draft, OrRelay, Stop, Toll, require};
@@ -18,7 +19,6 @@ use crate::codec::{Body, messages};
 use crate::relay::asking::is_interruption;
 use crate::relay::conversation::{put_own_plan, put_own_statement};
 use crate::relay::routes::{Cached, Route};
-use crate::relay::scan::Traits;
 use crate::relay::{Client, Ended, RelayedSession};
 
 /// A syntax error, which says in PostgreSQL's log why it was sent.
@@ -27,6 +27,17 @@ const FAIL: &str = "failed while Tributary held the statement";
 const UNHEARD: Duration = Duration::from_millis(10);
 /// Outside one, it is for no more than one part in so many of the session's timeout. Long ones then cost no hit anything.
 const IDLE_SHARE: u32 = 100;
+
+/// The transaction that PostgreSQL has open.
+#[derive(Default)]
+pub(super) struct Block {
+    /// The first read to be served in it, whose account has its locks and its hits.
+    pub opener: Option<Arc<Route>>,
+    /// When it last got a lock at once, which raised no floor.
+    pub locked_at: LocalTime,
+    /// Whether a statement has looked as if it wrote, locked or set something.
+    pub is_spoiled: bool,
+}
 
 /// A `BEGIN` that PostgreSQL has not been sent.
 #[derive(Default)]
@@ -53,7 +64,7 @@ impl<C: Client> RelayedSession<'_, C> {
 
     /// Stops a batch whose `BEGIN` PostgreSQL lacks, so that it is sent ahead.
     pub(super) fn begin_upstream(&self, draft: &Draft) -> Attempt<()> {
-        let Some(begin) = draft.begin.as_ref().filter(|_| self.lost.is_none()) else {
+        let Some(begin) = draft.begin.as_ref().filter(|_| self.back.lost.is_none()) else {
             return Ok(());
         };
         self.trust_named_control(draft)?;
@@ -74,10 +85,10 @@ impl<C: Client> RelayedSession<'_, C> {
         if draft.begin.as_ref().is_some_and(|begin| !begin.may_end) {
             self.begin_upstream(draft)?;
         }
-        if self.lost.is_some() {
+        if self.back.lost.is_some() {
             return Ok(false);
         } else if !self.talk.in_upstream_block() {
-            let timeout = self.reader.vetted.as_ref().map(|it| it.idle_timeout);
+            let timeout = self.standing.vetting().map(|it| it.idle_timeout);
             let timeout = timeout.filter(|it| !it.is_zero());
             return timeout.map_or(Ok(false), |it| self.be_heard(UNHEARD.max(it / IDLE_SHARE)));
         } else if !relations.iter().all(|oid| self.talk.locked.contains(oid)) {
@@ -89,29 +100,28 @@ impl<C: Client> RelayedSession<'_, C> {
     /// For a read that needs no lock. It stops unless PostgreSQL has heard from the session `within` that time.
     fn be_heard(&self, within: Duration) -> Attempt<bool> {
         let is_heard = self.reader.heard.is_some_and(|it| it.elapsed() < within);
-        if is_heard || self.reader.has_knocked { Ok(false) } else { Err(Stop::Unheard) }
+        if is_heard || self.errand.has_knocked { Ok(false) } else { Err(Stop::Unheard) }
     }
 
     /// A session that allows old answers outlives PostgreSQL only if it finds the loss before it relays anything.
     pub(super) fn look_for_loss(&self) -> Attempt<()> {
-        let is_known = self.lost.is_some() || self.reader.has_knocked;
+        let is_known = self.back.lost.is_some() || self.errand.has_knocked;
         if is_known || self.staleness().is_zero() { Ok(()) } else { Err(Stop::Unheard) }
     }
 
     /// Sends an empty batch, which shows each side that the other is there.
     pub(super) async fn knock(&mut self) -> Attempt<()> {
-        let (freshness, mut aside) = (self.freshness(), BytesMut::new());
+        let freshness = self.freshness();
         let may_outlive = !self.staleness().is_zero() && self.talk.is_block_blank();
         let is_there = tokio::select! {
             biased;
-            answer = self.collect(b"", &mut aside) => match answer {
+            answer = self.collect(b"") => match answer {
                 Ok(Err(error)) => return Err(Stop::Cancelled(error)),
                 answer => answer.is_ok(),
             },
             () = freshness.until_late(), if may_outlive => false,
         };
-        self.out.0.extend_from_slice(&aside);
-        (self.reader.heard, self.reader.has_knocked) = (Some(Instant::now()), true);
+        (self.reader.heard, self.errand.has_knocked) = (Some(Instant::now()), true);
         if is_there { Ok(()) } else { Ok(self.lose_upstream().await?) }
     }
 
@@ -124,7 +134,7 @@ impl<C: Client> RelayedSession<'_, C> {
         names: Option<&[String]>,
     ) -> Attempt<()> {
         let (began, mut toll) = (Instant::now(), Toll::Lock);
-        let names = names.filter(|it| !it.is_empty() && self.reader.is_executing);
+        let names = names.filter(|it| !it.is_empty() && self.errand.runs > 0);
         if !(names.is_some() && self.lock_at_once(names.unwrap_or_default()).await?) {
             self.lock_by_planning(query).await?;
             toll = Toll::Plan;
@@ -132,20 +142,19 @@ impl<C: Client> RelayedSession<'_, C> {
         self.reader.heard = Some(Instant::now());
         self.talk.locked.extend(relations);
         let (price, shared) = (self.pay(toll, began.elapsed()), self.shared());
-        let opener = self.reader.bill.opener.get_or_insert_with(|| route.clone());
+        let opener = self.reader.block.opener.get_or_insert_with(|| route.clone());
         opener.account(shared).note_lock_in_block(price);
         Ok(())
     }
 
     /// Returns whether nobody was in the way. The session has then learnt of no commit, and its floor stays.
     async fn lock_at_once(&mut self, names: &[String]) -> Attempt<bool> {
-        let (mut query, mut aside) = (BytesMut::new(), BytesMut::new());
+        let mut query = BytesMut::new();
         // After a query, a transaction can no longer change its level.
         put_own_plan(&mut query, b"SELECT\0\0\0", None);
         let lock = format!("LOCK ONLY {} IN ACCESS SHARE MODE NOWAIT", names.join(", ONLY "));
-        let answer = self.inquire_after(&query, &lock, &mut aside).await?;
-        self.reader.unshown.extend_from_slice(&aside);
-        self.reader.locked_at = self.freshness().now();
+        let answer = self.inquire_after(&query, &lock).await?;
+        self.reader.block.locked_at = self.freshness().now();
         match answer {
             Err(error) if error.state == SqlState::QUERY_CANCELED || self.talk.status() == b'E' => {
                 Err(Stop::Cancelled(error))
@@ -159,11 +168,10 @@ impl<C: Client> RelayedSession<'_, C> {
         &mut self,
         (definition, binding): (&[u8], Option<&[u8]>),
     ) -> Attempt<()> {
-        let (mut plan, mut aside) = (BytesMut::new(), BytesMut::new());
+        let mut plan = BytesMut::new();
         put_own_plan(&mut plan, definition, binding);
         let question = "SELECT pg_catalog.pg_current_snapshot()";
-        let answer = self.inquire_after(&plan, question, &mut aside).await?;
-        self.reader.unshown.extend_from_slice(&aside);
+        let answer = self.inquire_after(&plan, question).await?;
         let snapshot = match answer {
             Err(error) if is_interruption(&error) || self.talk.status() == b'E' => {
                 return Err(Stop::Cancelled(error));
@@ -177,7 +185,7 @@ impl<C: Client> RelayedSession<'_, C> {
 
     /// Has its reads show all that was committed before it got its locks.
     pub(super) fn see_locks(&mut self, floor: Floor) {
-        if self.reader.is_monotonic()
+        if self.standing.is_monotonic()
             && self.staleness().is_zero()
             && floor.moment > self.seen.moment
         {
@@ -205,9 +213,7 @@ impl<C: Client> RelayedSession<'_, C> {
             None if self.talk.status() == b'T' => {}
             None => return Ok(()),
         }
-        let mut aside = BytesMut::new();
-        _ = self.ask(FAIL, &mut aside).await?;
-        self.out.0.extend_from_slice(&aside);
+        _ = self.ask(FAIL).await?;
         // A cancellation may have ended the `BEGIN`. Nothing may run outside the transaction.
         if self.talk.status() == b'E' { Ok(()) } else { Err(Ended) }
     }

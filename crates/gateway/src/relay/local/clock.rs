@@ -7,8 +7,6 @@
 
 use std::ops::RangeInclusive;
 
-use bytes::BytesMut;
-
 use tokio::time::Instant;
 
 use super::{Attempt, Draft, OrRelay, Stop, Toll};
@@ -20,7 +18,7 @@ const DRIFT: i64 = 500;
 impl<C: Client> RelayedSession<'_, C> {
     /// Where PostgreSQL's clock is, in microseconds since 1970.
     pub(super) fn postgres_time(&self) -> Option<RangeInclusive<i64>> {
-        let (vetted, now) = (self.reader.vetted.as_ref()?, self.freshness().now());
+        let (vetted, now) = (self.standing.vetting()?, self.freshness().now());
         let [least, most] =
             [vetted.answered, vetted.asked].map(|it| now.since(it).as_micros() as i64);
         Some(vetted.time? + least - least / DRIFT..=vetted.time? + most + most / DRIFT + 1)
@@ -37,17 +35,18 @@ impl<C: Client> RelayedSession<'_, C> {
             return draft.time.clone().or_relay();
         }
         self.begin_upstream(draft)?;
-        if self.reader.block_time.is_none() {
-            self.reader.block_time = Box::pin(self.ask_block_time()).await?;
-        }
-        self.reader.block_time.map(|time| time..=time).or_relay()
+        let time = match self.standing.served().and_then(|it| it.block_time) {
+            Some(time) => time,
+            None => Box::pin(self.ask_block_time()).await?.or_relay()?,
+        };
+        self.standing.served_mut().or_relay()?.block_time = Some(time);
+        Ok(time..=time)
     }
 
     pub(super) async fn ask_block_time(&mut self) -> Attempt<Option<i64>> {
-        let (question, mut aside) = (format!("SELECT {}", vet::time("now")), BytesMut::new());
-        let (began, answer) = (Instant::now(), self.inquire(&question, &mut aside).await?);
+        let question = format!("SELECT {}", vet::time("now"));
+        let (began, answer) = (Instant::now(), self.inquire(&question).await?);
         self.pay(Toll::Brief, began.elapsed());
-        self.reader.unshown.extend_from_slice(&aside);
         match (answer, self.talk.status()) {
             (answer, b'T') => {
                 Ok(answer.ok().and_then(|rows| vet::micros(rows.first()?.first()?.as_ref()?)))

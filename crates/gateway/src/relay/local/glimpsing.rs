@@ -4,14 +4,13 @@
 
 use std::collections::VecDeque;
 
+use tributary_scan::{Indirect, Kind, Tokens, as_name, statements};
 use tributary_value::{Row, Scope, Value};
 use tributary_view::Topic;
 
 use super::messages::read_bind;
 use crate::codec::Body;
-use crate::relay::indirect::Indirect;
 use crate::relay::routes::{MAX_TEXT_BYTES, Route};
-use crate::relay::scan::{Kind, Tokens, as_name, statements};
 use crate::relay::{Client, RelayedSession};
 
 /// Beyond this, a session forgets its oldest [`Preparations`].
@@ -63,7 +62,7 @@ impl<C: Client> RelayedSession<'_, C> {
             && let Some(prepared) = route.cached.as_ref().map(|it| &it.prepared)
         {
             let (columns, catalog) = (prepared.fields().len(), Some(&*prepared.catalog));
-            let bound = read_bind(body, &prepared.params, columns, self.reader.zone(), catalog);
+            let bound = read_bind(body, &prepared.params, columns, self.standing.zone(), catalog);
             self.glimpse(&route, bound.as_ref().ok().map(|it| &it.0[..]));
         }
     }
@@ -101,7 +100,7 @@ impl<C: Client> RelayedSession<'_, C> {
         });
         let key = arguments.map(|it| Topic::of(&matched.cache, &it).key);
         if let Some(glimpses) = self.talk.glimpses().next_back() {
-            glimpses.add(&matched.cache.name, &cached.tables, key, self.transaction_sent);
+            glimpses.add(&matched.cache.name, &cached.tables, key, self.back.transaction_sent);
         }
     }
 

@@ -51,7 +51,7 @@ impl<C: Client> RelayedSession<'_, C> {
 
     /// For one that has just been made.
     pub(super) fn lend(&self, vetted: &Vetted, has_listed: bool) {
-        let login = &self.reader.likeness.login;
+        let login = &self.login.likeness.login;
         // Another session may get the same temporary schema, with other tables.
         if login.is_empty() || !vetted.is_fit() || self.talk.in_upstream_block() {
             return;
@@ -73,22 +73,21 @@ impl<C: Client> RelayedSession<'_, C> {
 
     /// What `read` makes of a vetting that this session could borrow, if its state passes the `test`.
     fn lender<T>(&self, test: impl Fn(&Vetted) -> bool, read: impl Fn(&Vetted) -> T) -> Option<T> {
-        let reader = &self.reader;
-        let has_hook = reader.vetted.as_ref().is_some_and(|it| it.hook.is_some());
-        if has_hook || reader.must_vet || reader.may_have_loaded || self.lost.is_some() {
+        let (likeness, doubts) = (&self.login.likeness, self.standing.doubts());
+        let has_hook = self.standing.vetting().is_some_and(|it| it.hook.is_some());
+        if has_hook || doubts.must_vet || doubts.may_have_loaded || self.back.lost.is_some() {
             return None;
         }
         let all = self.shared().relaying.vettings.0.lock();
         // It has the libraries that were called for at its login, which a later listing by another need not show.
-        let (version, opened) = reader.likeness.opened;
+        let (version, opened) = likeness.opened;
         let is_new = self.freshness().now().since(opened) < STATE_LIFETIME;
         let vouches = |it: &&Lent| it.has_listed && it.vetted.version == version && is_new;
-        let alike = all.get(&reader.likeness.login)?.iter();
-        let mut alike =
-            alike.filter(|it| reader.likeness.has_listed || vouches(it)).map(|it| &it.vetted);
+        let alike = all.get(&likeness.login)?.iter();
+        let mut alike = alike.filter(|it| likeness.has_listed || vouches(it)).map(|it| &it.vetted);
         // Its statements have yet to be checked against the labels of a catalog that came in mid-batch.
         alike
-            .find(|it| it.version == self.address_checked && self.is_current(it) && test(it))
+            .find(|it| it.version == self.login.address_checked && self.is_current(it) && test(it))
             .map(read)
     }
 
@@ -101,9 +100,9 @@ impl<C: Client> RelayedSession<'_, C> {
 
     /// Takes another's vetting in the place of one that is missing or old, by its state as that was last said.
     pub(super) fn borrow(&mut self, asked: LocalTime) -> bool {
-        let Some((version, said, state)) = &self.reader.likeness.said else { return false };
+        let Some((version, said, state)) = &self.login.likeness.said else { return false };
         let is_own_good = |it: &Vetted| self.is_current(it) && it.session == *state;
-        if self.reader.vetted.as_ref().is_some_and(is_own_good)
+        if self.standing.vetting().is_some_and(is_own_good)
             || self.freshness().now().since(*said) > STATE_LIFETIME
         {
             return false;

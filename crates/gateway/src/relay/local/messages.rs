@@ -9,6 +9,7 @@ use bytes::{Bytes, BytesMut};
 use smallvec::SmallVec;
 use tributary_follow::{Floor, is_array_of_enum};
 use tributary_kept::Kept;
+use tributary_scan::{Kind, Traits};
 use tributary_schema::Catalog;
 use tributary_upstream::put_message;
 use tributary_value::wire::Format;
@@ -22,11 +23,10 @@ use crate::relay::conversation::{STAND_IN, SpentPortal, Statement};
 use crate::relay::explain::Explained;
 use crate::relay::own::Own;
 use crate::relay::routes::{Cached, Route};
-use crate::relay::scan::{Kind, Traits};
 use crate::relay::{Client, RelayedSession};
 
 /// The unnamed portal.
-pub(super) struct Portal {
+pub struct Portal {
     action: Action,
     params: Params,
     formats: ColumnFormats,
@@ -44,12 +44,11 @@ enum Action {
 
 impl<C: Client> RelayedSession<'_, C> {
     pub(super) async fn run_batch(&mut self, batch: &[u8], draft: &mut Draft) -> Attempt<()> {
-        require(self.following.is_some())?;
-        let runs = messages(batch).filter(|it| matches!(it[0], b'E' | b'Q')).take(2).count();
-        (self.reader.is_executing, self.reader.is_lone_read) = (runs > 0, runs < 2);
-        if runs == 0 && !self.talk.locked.is_empty() {
+        require(self.login.following.is_some())?;
+        self.errand.runs = messages(batch).filter(|it| b"EQ".contains(&it[0])).take(2).count();
+        if self.errand.runs == 0 && !self.talk.locked.is_empty() {
             // A description has to hold for as long as the locks do.
-            self.see_locks(Floor { moment: self.reader.locked_at, snapshot: None });
+            self.see_locks(Floor { moment: self.reader.block.locked_at, snapshot: None });
         }
         let start = self.out.0.len();
         for message in messages(batch) {
@@ -87,9 +86,10 @@ impl<C: Client> RelayedSession<'_, C> {
             self.begin_upstream(draft)?;
         }
         // The transaction goes on, and only PostgreSQL can hold its `now()` still.
-        let is_unheld = draft.last == b'H' && !self.talk.in_upstream_block() && self.lost.is_none();
+        let is_unheld =
+            draft.last == b'H' && !self.talk.in_upstream_block() && self.back.lost.is_none();
         require(!(is_unheld && draft.time.is_some()))?;
-        require(!draft.is_unproven && (draft.begin.is_none() || self.lost.is_some()))?;
+        require(!draft.is_unproven && (draft.begin.is_none() || self.back.lost.is_some()))?;
         // Only now, so that a batch which is relayed anyway is not vetted first.
         self.trust_named_control(draft)
     }
@@ -227,9 +227,7 @@ impl<C: Client> RelayedSession<'_, C> {
 
     async fn prepare_stand_in(&mut self, name: &[u8]) -> Attempt<()> {
         put_message(&mut self.talk.to_send, b'P', &[name, b"\0", STAND_IN]);
-        let mut aside = BytesMut::new();
-        let prepared = self.collect(b"", &mut aside).await?;
-        self.reader.unshown.extend_from_slice(&aside);
+        let prepared = self.collect(b"").await?;
         Ok(prepared.map(drop)?)
     }
 
@@ -311,7 +309,7 @@ impl<C: Client> RelayedSession<'_, C> {
             Action::Own(own) => own.catalog(),
             _ => action.cached().map(|cached| &*cached.prepared.catalog),
         };
-        let read = read_bind(body, types, columns, self.reader.zone(), catalog);
+        let read = read_bind(body, types, columns, self.standing.zone(), catalog);
         let (params, formats) =
             if matches!(action, Action::Own(_)) { read? } else { read.or_relay()? };
         Ok(Portal { action, params, formats })
@@ -403,7 +401,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 let start = self.out.0.len();
                 self.out.0.extend_from_slice(&kept.rows);
                 draft.is_suspended |= self.end_rows(start, kept.count, limit);
-                return self.unsent.cover(self.out.0.len()).or_relay();
+                return self.front.unsent.cover(self.out.0.len()).or_relay();
             }
             Action::Begin(tag, text) => {
                 let may_answer_more = self.has_caches()
@@ -426,7 +424,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 let (mut end, answering) =
                     (BytesMut::new(), (draft.last == b'Q').then_some(Answering::Query));
                 put_message(&mut end, b'C', &[tag.as_bytes(), b"\0"]);
-                self.completion.show(&end, answering, &mut self.out.0);
+                self.front.completion.show(&end, answering, &mut self.out.0);
                 return Ok(());
             }
         };

@@ -21,154 +21,75 @@ mod readiness;
 mod recheck;
 mod routing;
 mod sparing;
+mod standing;
 mod thrift;
 mod trial;
 mod watch;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::BytesMut;
 use smallvec::SmallVec;
 use tokio::time::Instant;
-use tributary_follow::{Floor, LocalTime};
+use tributary_follow::Floor;
 use tributary_value::{SqlError, Value, Zone};
 
-use self::block::Begin;
+use self::block::{Begin, Block};
 pub use self::glimpsing::Preparations;
-use self::likeness::Likeness;
-pub use self::likeness::Vettings;
+pub use self::likeness::{Likeness, Vettings};
 use self::messages::Portal;
 pub use self::overdue::HeldResult;
 use self::readiness::Efforts;
 pub use self::sparing::Sparing;
-use self::thrift::Bill;
+pub use self::standing::Standing;
 pub use self::thrift::{Toll, Tolls};
 pub use self::trial::{SharedProofs, Trial};
 pub use self::watch::LONGEST_LAG;
-use super::conversation::{Finished, SpentPortal, Statement};
+use super::conversation::{SpentPortal, Statement};
 use super::explain::Explained;
 use super::routes::Route;
-use super::vet::Vetted;
 use super::{Client, Ended, RelayedSession};
 use crate::codec::messages;
 use crate::session::Name;
 
 type Params = SmallVec<[Value; 4]>;
 
-/// What a session needs to be answered here.
+/// What a session's reads leave for the next, whatever its [standing](Standing).
 #[derive(Default)]
 pub struct Reader {
-    pub vetted: Option<Vetted>,
-    likeness: Likeness,
-    /// Whether PostgreSQL has run anything since. A trigger, a view or an operator can change the
-    /// session's role or settings, and nothing in the statement or its reply need show it.
-    is_distrusted: bool,
-    /// Whether the vetting was too old when this batch last began.
-    has_lapsed: bool,
-    /// Whether a statement since has looked as if it changed the session.
-    is_altered: bool,
-    /// What `tributary.monotonic_reads` was shown to be, if that was after any such statement and the vetting.
-    pub shown_monotonic: Option<bool>,
-    /// Whether its rights or names may have changed, though the session itself has not.
-    must_vet: bool,
+    pub portal: Option<Portal>,
     /// How many more relayed batches have a recheck sent behind them.
     foresight: u8,
-    /// Whether a statement since the libraries were listed could have been a `LOAD`.
-    pub may_have_loaded: bool,
     /// How long PostgreSQL has taken over an unbroken run of reads that have caches.
     detour: Duration,
-    bill: Bill,
-    /// Whether this batch runs anything, and is not only describing.
-    is_executing: bool,
-    /// When it last got a lock at once, which raised no floor.
-    locked_at: LocalTime,
-    /// Whether the read at hand is known to run no code of the database's own.
-    is_pure: bool,
-    /// Whether this batch runs nothing but the read at hand.
-    is_lone_read: bool,
-    portal: Option<Portal>,
-    /// When PostgreSQL last answered the session, and whether that was for the sake of this batch.
+    /// What the questions since its last hit have cost.
+    owed: Duration,
+    /// When PostgreSQL last answered the session.
     heard: Option<Instant>,
+    /// The query whose columns PostgreSQL is about to give.
+    undescribed: Option<Arc<Route>>,
+    block: Block,
+}
+
+/// The batch at hand.
+#[derive(Default)]
+pub struct Errand {
+    /// How many statements it runs, counting up to two.
+    runs: usize,
+    /// Whether PostgreSQL has been heard from for its sake.
     has_knocked: bool,
-    /// When the read at hand began to wait for anything of ours.
+    /// When it began to wait for anything of ours.
     waiting_since: Option<Instant>,
-    /// The last query that was found to have no cache.
+    /// Its last query that was found to have no cache.
     missed: Option<Arc<Route>>,
     /// A hash of that with its values, if its result might be kept.
     sighted: Option<u64>,
+    /// Whether that is known to run no code of the database's own.
+    is_pure: bool,
     /// If it has a cache after all, whose answer is to be confirmed.
     trial: Option<Trial>,
-    /// Those of the application's own that have been asked for since PostgreSQL last ran anything.
-    settings: BTreeMap<String, Option<String>>,
-    /// When the transaction that PostgreSQL has open began, if it has said so.
-    block_time: Option<i64>,
-    /// Notifications and changes of settings that came in mid-batch, when the output may yet be taken back.
-    unshown: BytesMut,
-    /// The query whose columns PostgreSQL is about to give.
-    undescribed: Option<Arc<Route>>,
-    /// Whether a statement of this transaction has looked as if it wrote, locked or set something.
-    is_block_spoiled: bool,
-    /// Texts of this batch that are in another encoding, each with what it says.
+    /// Its texts that are in another encoding, each with what it says.
     pub decoded: Vec<(Vec<u8>, String)>,
-}
-
-impl Reader {
-    /// For a session that began to log in under this version of the catalog, at this time.
-    pub fn new(opened: (u64, LocalTime)) -> Reader {
-        Reader { likeness: Likeness { opened, ..Likeness::default() }, ..Reader::default() }
-    }
-
-    pub fn is_vetted(&self) -> bool {
-        self.vetted.is_some() && !self.is_distrusted
-    }
-
-    pub fn distrust(&mut self, is_altered: bool) {
-        self.is_distrusted = true;
-        self.is_altered |= is_altered;
-        self.shown_monotonic.take_if(|_| is_altered);
-    }
-
-    /// For a batch that PostgreSQL has answered.
-    pub fn note(&mut self, finished: &Finished) {
-        self.settings.clear();
-        (self.block_time, self.heard) = (None, Some(Instant::now()));
-        if finished.is_inert {
-            return;
-        }
-        // What a transaction has set may end with it.
-        let effects = [finished.effects, finished.committed, finished.undone];
-        self.distrust(effects.iter().any(|it| it.alters_session || it.configures));
-        let has_cache = finished.timed.as_ref().filter(|it| it.route.cached.is_some());
-        self.detour = has_cache.map_or(Duration::ZERO, |it| self.detour + it.sent.elapsed());
-        self.may_have_loaded |= finished.effects.defines;
-        // An error may have told the client of a right that it has lost.
-        self.must_vet |= finished.may_be_denied
-            || finished.committed.writes
-                && self.vetted.as_ref().is_some_and(Vetted::can_be_shadowed);
-    }
-
-    pub fn is_monotonic(&self) -> bool {
-        let vetted = self.vetted.as_ref().filter(|_| !self.is_altered);
-        self.shown_monotonic.or(vetted.map(|vetted| vetted.is_monotonic)).unwrap_or(true)
-    }
-
-    pub fn knows_if_monotonic(&self) -> bool {
-        self.shown_monotonic.is_some() || self.vetted.is_some() && !self.is_altered
-    }
-
-    fn may_have_timeout(&self) -> bool {
-        self.is_altered || self.vetted.as_ref().is_none_or(|vetted| !vetted.timeout.is_zero())
-    }
-
-    pub fn close_portal(&mut self) {
-        self.portal = None;
-    }
-
-    fn zone(&self) -> Option<&Zone> {
-        self.vetted.as_ref()?.zone.as_ref()
-    }
 }
 
 /// Why a batch is not answered.
@@ -268,18 +189,16 @@ struct Draft {
 
 impl<C: Client> RelayedSession<'_, C> {
     fn draft(&self) -> Draft {
-        let begin = (self.lost.is_some() && self.talk.in_upstream_block()).then(Begin::default);
+        let begin =
+            (self.back.lost.is_some() && self.talk.in_upstream_block()).then(Begin::default);
         Draft { begin, ..Draft::default() }
     }
 
     /// PostgreSQL must be idle, and is sent none of the batch.
     pub(super) async fn answer(&mut self, batch: &[u8]) -> Result<Outcome, Ended> {
-        (self.reader.missed, self.reader.sighted, self.reader.trial) = (None, None, None);
-        self.reader.decoded.clear();
-        (self.reader.has_knocked, self.reader.waiting_since) = (false, None);
-        self.reader.is_pure = false;
+        self.errand = Errand::default();
         self.canceller.clear();
-        if self.is_for_replication {
+        if self.login.is_for_replication {
             return Ok(Outcome::Unanswered);
         }
         let moment = self.freshness().common_floor();
@@ -297,7 +216,6 @@ impl<C: Client> RelayedSession<'_, C> {
             };
             let sound = self.out.0.get(start..start + draft.sound).unwrap_or_default().to_vec();
             self.out.take_back(start);
-            self.out.0.extend_from_slice(&std::mem::take(&mut self.reader.unshown));
             let remedied = match stop {
                 Stop::RelayedSession | Stop::Ended => Err(stop),
                 stop => Box::pin(self.remedy(stop, &mut efforts)).await,
@@ -326,7 +244,7 @@ impl<C: Client> RelayedSession<'_, C> {
     fn conclude(&mut self, draft: Draft) -> Outcome {
         let (used, last) = (draft.used, draft.last);
         self.talk.must_keep_description |= draft.has_described && last == b'H';
-        if self.lost.is_some() {
+        if self.back.lost.is_some() {
             self.talk.set_status(if draft.begin.is_some() { b'T' } else { b'I' });
         }
         self.keep(draft);
@@ -348,7 +266,7 @@ impl<C: Client> RelayedSession<'_, C> {
         }
         let begin = draft.begin.take();
         self.keep(draft);
-        (self.footnote, self.reader.portal) = (None, None);
+        (self.front.footnote, self.reader.portal) = (None, None);
         let start = self.out.0.len();
         self.out.error(error);
         self.encode_diagnostics(start).await?;
@@ -369,7 +287,7 @@ impl<C: Client> RelayedSession<'_, C> {
             self.talk.withhold(&name, statement);
         }
         draft.portal.into_iter().for_each(|portal| self.talk.replace_portal(portal));
-        self.out.0.extend_from_slice(&std::mem::take(&mut self.reader.unshown));
+        self.catch_up_client();
         if draft.reads > 0 {
             (self.reader.foresight, self.reader.detour) = (recheck::FORESIGHT, Duration::ZERO);
         }

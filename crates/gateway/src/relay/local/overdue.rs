@@ -14,11 +14,11 @@ use std::time::Duration;
 
 use tokio::time::{Instant, timeout_at};
 use tributary_follow::LEASE;
+use tributary_scan::Effects;
 
 use crate::codec::messages;
 use crate::relay::conversation::Finished;
 use crate::relay::routes::Route;
-use crate::relay::scan::Effects;
 use crate::relay::{Client, Ended, RelayedSession, statement_timed_out};
 
 /// A result may be this late. A barrier that passes takes less, so it costs no question about the timeout.
@@ -46,7 +46,7 @@ impl<C: Client> RelayedSession<'_, C> {
             || finished.effects == Effects { reads: true, ..Effects::default() };
         (finished.is_only_queries
             && is_harmless
-            && !(finished.has_failed || self.has_finished)
+            && !(finished.has_failed || self.front.has_finished)
             && self.holding.owed.is_none()
             && self.script.is_empty()
             && (self.talk.is_idle() || self.talk.is_rechecking()))
@@ -89,16 +89,16 @@ impl<C: Client> RelayedSession<'_, C> {
             return Ok(None);
         }
         while self.talk.is_rechecking() {
-            let wire = self.backend.as_mut().ok_or(Ended)?;
+            let wire = self.back.wire.as_mut().ok_or(Ended)?;
             wire.send(&self.talk.to_send.split()).await.map_err(|_| Ended)?;
-            poll_fn(|context| self.replies.poll_fill(&mut wire.stream, context)).await?;
+            poll_fn(|context| self.back.replies.poll_fill(&mut wire.stream, context)).await?;
             self.take_replies()?;
         }
         let status = self.talk.status();
-        if self.replies.passing > 0 || self.last_words.is_some() || !self.vet().await? {
+        if self.back.replies.passing > 0 || self.back.last_words.is_some() || !self.vet().await? {
             return self.check_status(status).map(|()| None);
         }
-        let vetted = self.reader.vetted.as_ref().filter(|it| !it.timeout.is_zero());
+        let vetted = self.standing.vetting().filter(|it| !it.timeout.is_zero());
         Ok(vetted.and_then(|vetted| {
             let has_only_read = || {
                 let tables = held.route.plain_tables(self.shared().cluster.catalog());
@@ -117,6 +117,7 @@ impl<C: Client> RelayedSession<'_, C> {
         let detail = "Its result was held until every node's caches showed what it did.";
         self.out.error(&statement_timed_out().with_detail(detail));
         self.fail_block(None).await?;
+        self.catch_up_client();
         self.out.ready(self.talk.status());
         self.out.0.extend_from_slice(&later);
         Ok(())

@@ -133,7 +133,7 @@ impl<C: Client> RelayedSession<'_, C> {
             }
         };
         if !shared.cluster.has_settled(served.since) && self.staleness().is_zero() {
-            self.reader.waiting_since.get_or_insert_with(Instant::now);
+            self.errand.waiting_since.get_or_insert_with(Instant::now);
             // An earlier answer would not be known to hold for all the times that `now()` may be.
             let seen = if latest.is_some() { served.since } else { self.epoch.max(floor) };
             let seen = seen.max(shared.cluster.schema().epoch);
@@ -151,21 +151,21 @@ impl<C: Client> RelayedSession<'_, C> {
         }
         formats::finish(&mut self.out, start, prepared, formats).or_relay()?;
         // PostgreSQL can stream what there is no room to hold.
-        self.unsent.cover(self.out.0.len()).or_relay()?;
+        self.front.unsent.cover(self.out.0.len()).or_relay()?;
         self.epoch = self.epoch.max(served.since);
         let style =
-            crate::codec::Style { zone: self.reader.zone().cloned(), has_iso_intervals: false };
+            crate::codec::Style { zone: self.standing.zone().cloned(), has_iso_intervals: false };
         self.out.localize(start, prepared.fields(), formats, &style).or_relay()?;
         self.confirm(route, matched.cache.id, start)?;
-        self.charge(route, Duration::ZERO).note_cached_hit(&self.user, matched.cache.id);
-        self.reader.waiting_since = None;
+        self.charge(route, Duration::ZERO).note_cached_hit(&self.login.user, matched.cache.id);
+        self.errand.waiting_since = None;
         Ok(served.rows)
     }
 
     /// When a miss that has just `started` is left to PostgreSQL, which needs a share of any timeout.
     fn end_of_miss(&mut self, started: Instant) -> Instant {
-        let since = *self.reader.waiting_since.get_or_insert(started);
-        match self.reader.vetted.as_ref().map(|it| it.timeout).filter(|it| !it.is_zero()) {
+        let since = *self.errand.waiting_since.get_or_insert(started);
+        match self.standing.vetting().map(|it| it.timeout).filter(|it| !it.is_zero()) {
             Some(timeout) => (started + MISS_PATIENCE).min(since + TIMED_PATIENCE.max(timeout / 2)),
             None => started + MISS_PATIENCE,
         }

@@ -7,7 +7,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::BytesMut;
 use tokio::time::{Instant, sleep, sleep_until};
 use tributary_follow::{Floor, LocalTime, Need};
 use tributary_value::SqlState;
@@ -39,14 +38,15 @@ impl<C: Client> RelayedSession<'_, C> {
     pub(super) fn permit<'r>(&mut self, route: &'r Arc<Route>) -> Attempt<&'r Cached> {
         let is_worth_it = |it: &&Arc<Cached>| self.why_wasteful(route, Some(&it.tables)).is_none();
         let Some(cached) = route.cached.as_ref().filter(is_worth_it) else {
-            self.reader.missed = Some(route.clone());
+            self.errand.missed = Some(route.clone());
             return Err(Stop::RelayedSession);
         };
         require(self.talk.is_plain() && !self.talk.has_live_portal())?;
         // A session is vetted first if that may tell how long it can wait, or that it need not.
-        let may_allow_lag =
-            || self.reader.is_distrusted && self.freshness().lag() < self.shared().max_staleness;
-        if !self.is_fresh_enough() && self.reader.vetted.is_some() && !may_allow_lag() {
+        let may_allow_lag = || {
+            self.standing.served().is_none() && self.freshness().lag() < self.shared().max_staleness
+        };
+        if !self.is_fresh_enough() && self.standing.vetting().is_some() && !may_allow_lag() {
             return Err(Stop::Unready);
         }
         require(self.vetted(route)?.objection(cached).is_none())?;
@@ -54,9 +54,7 @@ impl<C: Client> RelayedSession<'_, C> {
     }
 
     pub(in crate::relay) fn vetted(&self, route: &Route) -> Attempt<&Vetted> {
-        let is_trusted = !self.reader.is_distrusted && !self.must_renew_vetting();
-        let vetted = self.reader.vetted.as_ref().filter(|_| is_trusted);
-        let vetted = vetted.filter(|it| route.suits(it.version, it.zone.as_ref()));
+        let vetted = self.standing.trusted().filter(|it| route.suits(it.version, it.zone.as_ref()));
         let zones = route.cached.as_ref().map_or(&[][..], |cached| &cached.zones);
         match vetted.ok_or(Stop::Unvetted)? {
             vetted if vetted.covers(zones) => Ok(vetted),
@@ -66,14 +64,15 @@ impl<C: Client> RelayedSession<'_, C> {
 
     /// How old the session allows an answer to be, from a node that has no lease.
     pub(in crate::relay) fn staleness(&self) -> Duration {
-        let vetted = self.reader.vetted.as_ref().filter(|_| !self.reader.is_distrusted);
-        vetted.map_or(Duration::ZERO, |it| self.shared().allowed_staleness(it.max_staleness))
+        let asked = self.standing.served().map(|it| it.vetted.max_staleness);
+        asked.map_or(Duration::ZERO, |it| self.shared().allowed_staleness(it))
     }
 
     /// The same of what PostgreSQL has said of the session. While all is well, it is simply asked again.
     pub(in crate::relay) fn staleness_of_vetting(&self) -> Duration {
         let allowed = self.staleness();
-        let is_strict = allowed.is_zero() || self.lost.is_none() && self.freshness().is_leased();
+        let is_strict =
+            allowed.is_zero() || self.back.lost.is_none() && self.freshness().is_leased();
         if is_strict { Duration::ZERO } else { allowed }
     }
 
@@ -86,21 +85,18 @@ impl<C: Client> RelayedSession<'_, C> {
     }
 
     pub(super) fn note_lapse(&mut self) {
-        let (asked, allows) =
-            (self.reader.vetted.as_ref().map(|it| it.asked), self.staleness_of_vetting());
-        self.reader.has_lapsed = asked.is_some_and(|it| self.freshness().has_lapsed(it, allows));
-    }
-
-    pub(super) fn must_renew_vetting(&self) -> bool {
-        self.reader.has_lapsed && self.reader.is_vetted()
+        let (freshness, allows) = (self.freshness(), self.staleness_of_vetting());
+        if let Some(served) = self.standing.served_mut() {
+            served.has_lapsed = freshness.has_lapsed(served.vetted.asked, allows);
+        }
     }
 
     /// As [`Self::vet`], but a session that allows old answers outlives the loss of PostgreSQL, for as
     /// long as its last vetting is young enough.
     async fn renew_vetting(&mut self) -> Result<bool, Ended> {
         let (freshness, allows) = (self.freshness(), self.staleness());
-        let asked = self.reader.vetted.as_ref().map(|it| it.asked).unwrap_or_default();
-        if self.lost.is_some() || freshness.has_lapsed(asked, allows) {
+        let asked = self.standing.vetting().map(|it| it.asked).unwrap_or_default();
+        if self.back.lost.is_some() || freshness.has_lapsed(asked, allows) {
             return self.vet().await;
         }
         tokio::select! {
@@ -120,12 +116,12 @@ impl<C: Client> RelayedSession<'_, C> {
         match stop {
             Stop::Unvetted if efforts.vettings < ATTEMPTS => {
                 efforts.vettings += 1;
-                let is_in_doubt = self.reader.is_distrusted
+                let is_in_doubt = self.standing.doubts().has_run
                     || self.talk.may_have_freed && self.talk.has_answerable_names();
                 if !is_in_doubt && self.borrow(self.freshness().now()) || self.recheck().await? {
                     return Ok(());
                 }
-                let is_renewal = self.must_renew_vetting();
+                let is_renewal = self.standing.served().is_some_and(|it| it.has_lapsed);
                 require(if is_renewal { self.renew_vetting().await? } else { self.vet().await? })
             }
             Stop::Zones(zones) => Ok(self.vet_zones(zones).await?),
@@ -152,13 +148,13 @@ impl<C: Client> RelayedSession<'_, C> {
         patience: Duration,
         since: Instant,
     ) -> Attempt<T> {
-        let since = since.min(*self.reader.waiting_since.get_or_insert(since));
+        let since = since.min(*self.errand.waiting_since.get_or_insert(since));
         let (freshness, spillway) = (self.freshness(), &self.shared().relaying.spillway);
         let mut limit = SPILL_PATIENCE.saturating_sub(freshness.lag());
-        if self.talk.status() != b'I' || self.reader.may_have_timeout() {
+        if self.talk.status() != b'I' || self.standing.may_have_timeout() {
             limit = limit.min(TIMED_PATIENCE);
         }
-        require(self.lost.is_none() && since.elapsed() < limit)?;
+        require(self.back.lost.is_none() && since.elapsed() < limit)?;
         let turn = async {
             if !patience.is_zero() {
                 sleep(patience).await;
@@ -178,34 +174,31 @@ impl<C: Client> RelayedSession<'_, C> {
     /// Returns whether the session could be vetted.
     pub(super) async fn vet(&mut self) -> Result<bool, Ended> {
         let catalog = self.shared().cluster.catalog();
-        let upstream = catalog.upstream.as_ref().filter(|it| Some(it.position) == self.following);
+        let upstream =
+            catalog.upstream.as_ref().filter(|it| Some(it.position) == self.login.following);
         let rebuffs = &self.shared().relaying.keeper.rebuffs;
-        let Some(upstream) = upstream.filter(|_| !rebuffs.is_resting(&self.user)) else {
+        let Some(upstream) = upstream.filter(|_| !rebuffs.is_resting(&self.login.user)) else {
             return Ok(false);
         };
-        let (mut aside, asked) = (BytesMut::new(), self.freshness().now());
+        let asked = self.freshness().now();
         let mut question = vet::question(&catalog, upstream) + &*self.talk.late_witness();
         // PostgreSQL copies the text of every statement to list them, so it is asked only when in doubt.
         let is_in_doubt = self.talk.may_have_freed && self.talk.has_answerable_names();
         let lists_statements = is_in_doubt && !self.talk.has_other_encoding;
         question.extend(lists_statements.then_some(vet::STATEMENTS));
         // Listing these takes about a millisecond. A new catalog may be for one that has been vouched for.
-        let known = self
-            .reader
-            .vetted
-            .as_ref()
-            .filter(|it| it.version == catalog.version || it.hook.is_none());
-        let is_listed = self.reader.likeness.has_listed && !self.reader.may_have_loaded;
+        let known =
+            self.standing.vetting().filter(|it| it.version == catalog.version || it.hook.is_none());
+        let is_listed = self.login.likeness.has_listed && !self.standing.doubts().may_have_loaded;
         let hook = known.filter(|_| is_listed).map(|it| it.hook.clone());
         if hook.is_none() {
             question += &vet::libraries(upstream, self.may_risk(Risk::UnseenLibraries));
         }
         self.shared().relaying.vetted.increment();
-        let answer = self.inquire(&question, &mut aside).await?;
+        let answer = self.inquire(&question).await?;
         self.pay(Toll::Vetting, self.freshness().now().since(asked));
-        self.out.0.extend_from_slice(&aside);
         if answer.as_ref().is_err_and(|error| error.state == SqlState::INSUFFICIENT_PRIVILEGE) {
-            rebuffs.note_refusal(&self.user);
+            rebuffs.note_refusal(&self.login.user);
         }
         let Ok(answer) = answer else { return Ok(false) };
         self.talk.hear_late_witness(&answer);
@@ -219,19 +212,18 @@ impl<C: Client> RelayedSession<'_, C> {
         let has_listed = hook.is_none();
         vetted.hook = hook.unwrap_or(vetted.hook);
         self.lend(&vetted, has_listed);
-        self.reader.likeness.said = Some((catalog.version, asked, vetted.session.clone()));
-        self.reader.likeness.has_listed = true;
+        self.login.likeness.said = Some((catalog.version, asked, vetted.session.clone()));
+        self.login.likeness.has_listed = true;
         self.adopt(vetted, asked);
         self.note_snapshot(&answer, asked);
-        (self.reader.must_vet, self.reader.may_have_loaded) = (false, false);
         self.talk.may_have_freed = is_in_doubt && !lists_statements;
         Ok(true)
     }
 
     /// For a vetting of the session as it is, whose catalog this node had when it was `asked` for.
     pub(super) fn adopt(&mut self, mut vetted: Vetted, asked: LocalTime) {
-        let before = self.reader.vetted.take();
-        if let Some(same) = before.as_ref().filter(|it| it.session == vetted.session) {
+        let before = self.standing.vetting();
+        if let Some(same) = before.filter(|it| it.session == vetted.session) {
             vetted.confirmed = same.confirmed.clone();
         }
         // A new catalog may be ahead of the rows, and a new session should miss nothing that is done.
@@ -241,9 +233,6 @@ impl<C: Client> RelayedSession<'_, C> {
         }) {
             self.seen = Floor { moment: asked.max(self.seen.moment), snapshot: None };
         }
-        self.reader.settings.clear();
-        (self.reader.vetted, self.reader.shown_monotonic) = (Some(vetted), None);
-        (self.reader.is_distrusted, self.reader.is_altered, self.reader.has_lapsed) =
-            (false, false, false);
+        self.standing.serve(vetted);
     }
 }

@@ -6,7 +6,6 @@
 //!
 //! Invariant: an answer counts only if PostgreSQL has run nothing for the session since.
 
-use bytes::BytesMut;
 use tributary_follow::LocalTime;
 use tributary_upstream::Rows;
 
@@ -21,8 +20,9 @@ pub(super) const FORESIGHT: u8 = 3;
 impl<C: Client> RelayedSession<'_, C> {
     /// Whether its vetting would do, if the session is as it was.
     fn may_recheck(&self) -> bool {
-        let (version, reader) = (self.shared().cluster.catalog_version(), &self.reader);
-        let vetted = reader.vetted.as_ref().filter(|_| !reader.must_vet && !reader.may_have_loaded);
+        let (version, doubts) = (self.shared().cluster.catalog_version(), self.standing.doubts());
+        let vetted =
+            self.standing.vetting().filter(|_| !doubts.must_vet && !doubts.may_have_loaded);
         !self.talk.has_other_encoding
             && vetted.is_some_and(|it| {
                 it.version == version && !self.freshness().has_lapsed(it.asked, Default::default())
@@ -51,24 +51,22 @@ impl<C: Client> RelayedSession<'_, C> {
     /// Returns whether a session that was in doubt no longer is.
     pub(super) async fn recheck(&mut self) -> Result<bool, Ended> {
         let is_enough =
-            if self.may_recheck() { self.reader.is_distrusted } else { self.may_borrow() };
+            if self.may_recheck() { self.standing.served().is_none() } else { self.may_borrow() };
         if !is_enough {
             return Ok(false);
         }
         // Amid a transaction, PostgreSQL may not have taken in what the catalog has.
-        let version = match (self.talk.in_upstream_block(), &self.reader.likeness.said) {
+        let version = match (self.talk.in_upstream_block(), &self.login.likeness.said) {
             (true, said) => said.as_ref().map_or(0, |it| it.0),
             (false, _) => self.shared().cluster.catalog_version(),
         };
-        let (mut aside, asked) = (BytesMut::new(), self.freshness().now());
+        let asked = self.freshness().now();
         let more = if self.talk.has_answerable_names() { STATEMENTS } else { "" };
-        let answer =
-            self.inquire(&[&RECHECK, more, &self.talk.late_witness()].concat(), &mut aside).await?;
-        self.out.0.extend_from_slice(&aside);
+        let answer = self.inquire(&[&RECHECK, more, &self.talk.late_witness()].concat()).await?;
         self.pay(Toll::Recheck, self.freshness().now().since(asked));
         let Ok(answer) = answer else { return Ok(false) };
         self.talk.hear_late_witness(&answer);
-        self.reader.likeness.said = Some((version, asked, vet::state(&answer)));
+        self.login.likeness.said = Some((version, asked, vet::state(&answer)));
         self.borrow(asked);
         self.note_snapshot(&answer, asked);
         Ok(self.trust_again(&answer))
@@ -76,8 +74,9 @@ impl<C: Client> RelayedSession<'_, C> {
 
     /// The answer lists the session's statements, if any could be answered here.
     fn trust_again(&mut self, answer: &Rows) -> bool {
-        let holds = self.reader.vetted.as_ref().is_some_and(|it| it.still_holds(answer));
-        self.reader.must_vet |= !holds;
+        if !self.standing.vetting().is_some_and(|it| it.still_holds(answer)) {
+            self.standing.doubt(false).must_vet = true;
+        }
         if !self.may_recheck() {
             return false;
         }
@@ -85,8 +84,8 @@ impl<C: Client> RelayedSession<'_, C> {
             let held = vet::statements(answer);
             self.talk.keep_only(|name| held.contains(name));
         }
-        (self.reader.is_distrusted, self.reader.is_altered, self.talk.may_have_freed) =
-            (false, false, false);
+        self.standing.serve_again();
+        self.talk.may_have_freed = false;
         true
     }
 

@@ -7,13 +7,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::BufMut;
+use tributary_scan::{Kind, Traits, untraced};
 use tributary_sql::Template;
 use tributary_value::Type;
 
 use super::Params;
 use crate::codec::{Body, messages};
 use crate::relay::routes::{MAX_TEXT_BYTES, Route};
-use crate::relay::scan::{Kind, Traits, untraced};
 use crate::relay::{Client, RelayedSession};
 
 /// The body of a `Parse` for `text`, from after the name.
@@ -31,9 +31,9 @@ impl<C: Client> RelayedSession<'_, C> {
     pub(in crate::relay) fn route(&self, definition: &[u8]) -> Option<Arc<Route>> {
         let shared = self.shared();
         let (version, catalog) = (shared.cluster.catalog_version(), || shared.cluster.catalog());
-        let is_wanted = self.following.is_some() && definition.len() <= MAX_TEXT_BYTES;
+        let is_wanted = self.login.following.is_some() && definition.len() <= MAX_TEXT_BYTES;
         let routes = &shared.relaying.routes;
-        is_wanted.then(|| routes.get(&untraced(definition), self.reader.zone(), version, catalog))
+        is_wanted.then(|| routes.get(&untraced(definition), self.standing.zone(), version, catalog))
     }
 
     pub(in crate::relay) fn route_text(&self, text: &str) -> Option<Arc<Route>> {
@@ -46,7 +46,7 @@ impl<C: Client> RelayedSession<'_, C> {
         let text = str::from_utf8(&text).ok()?;
         if let Some(template) = Template::of(text) {
             let route = self.route(&definition(&template.text, &template.declared))?;
-            let is_local = route.reads_zone && self.reader.zone().is_some();
+            let is_local = route.reads_zone && self.standing.zone().is_some();
             if let Some(cached) = route.cached.as_ref().filter(|_| !is_local) {
                 let params =
                     template.arguments(&cached.prepared.params, &cached.prepared.catalog)?;
@@ -62,7 +62,7 @@ impl<C: Client> RelayedSession<'_, C> {
 
     /// Of a statement that is known by name.
     pub(super) fn route_statement(&mut self, name: &[u8]) -> Option<Arc<Route>> {
-        let (version, zone) = (self.shared().cluster.catalog_version(), self.reader.zone());
+        let (version, zone) = (self.shared().cluster.catalog_version(), self.standing.zone());
         let statement = self.talk.statement(name).filter(|it| it.traits.kind == Kind::Select)?;
         if let Some(route) = statement.route.as_ref().filter(|route| route.suits(version, zone)) {
             return Some(route.clone());
@@ -113,7 +113,7 @@ impl<C: Client> RelayedSession<'_, C> {
             };
             let route = match (kind, tag) {
                 (Kind::Own | Kind::Script | Kind::Explain { .. }, _) => {
-                    return self.following.is_some();
+                    return self.login.following.is_some();
                 }
                 (Kind::Begin(_), _) if self.talk.is_rechecking() => {
                     has_cache = true;
@@ -132,7 +132,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 it.is_kept.load(Relaxed) || (it.may_be_kept && self.talk.is_rechecking())
             };
             if route.as_ref().is_none_or(|route| route.cached.is_none() && !is_kept(route)) {
-                self.reader.missed = route.or(self.reader.missed.take());
+                self.errand.missed = route.or(self.errand.missed.take());
                 return false;
             }
             has_cache = true;

@@ -9,17 +9,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::BytesMut;
 use tributary_follow::{HASTE, Migration, Obstacle};
+use tributary_scan::{Token, Tokens, has_word};
 use tributary_sql::{Peril, Threat, Threats};
 use tributary_upstream::{Rows, identifier, literal};
 
 use super::{Attempt, Stop};
 use crate::codec::messages;
 use crate::relay::asking::is_interruption;
-use crate::relay::commands::{self, has_word};
 use crate::relay::conversation::put_own_statement;
-use crate::relay::scan::{Token, Tokens};
 use crate::relay::{Client, RelayedSession};
 
 /// For a table's lock. It is longer than the second after which PostgreSQL stops an autovacuum that is in the way.
@@ -121,25 +119,28 @@ impl<C: Client> RelayedSession<'_, C> {
 
     /// Whether a batch had better wait until the session can be asked.
     pub(in crate::relay) fn may_migrate(&mut self, batch: &[u8]) -> bool {
-        !self.is_for_replication && !self.suspects_in(batch).is_empty()
+        !self.login.is_for_replication && !self.suspects_in(batch).is_empty()
     }
 
     /// `None` if nothing could have to be spared for it.
     async fn migration(&mut self, text: &[u8]) -> Option<Migration> {
         let has_missed = std::mem::take(&mut self.sparing.may_have_missed);
-        let drops = self.put_off.iter().filter(|(edit, ..)| edit.sql.is_none());
+        let drops = self.put_off.edits.iter().filter(|(edit, ..)| edit.sql.is_none());
         let dropped = Vec::from_iter(drops.map(|(edit, ..)| edit.name.clone()));
         let upstream = self.shared().cluster.catalog().upstream.clone()?;
         let is_automatic = upstream.automatic.is_on && !upstream.automatic.included.is_empty();
-        if !is_automatic && dropped.is_empty() && self.is_in_database {
+        if !is_automatic && dropped.is_empty() && self.login.is_in_database {
             return None;
         }
         let routines =
             if self.calls_a_routine(text) { self.follow().routines().await } else { None };
         let earlier = Some(std::mem::take(&mut self.sparing.earlier))
             .filter(|_| self.talk.in_upstream_block());
-        self.sparing.earlier =
-            commands::threats(text, &routines.unwrap_or_default(), earlier.unwrap_or_default());
+        self.sparing.earlier = tributary_scan::threats(
+            text,
+            &routines.unwrap_or_default(),
+            earlier.unwrap_or_default(),
+        );
         let mut threats = std::mem::take(&mut self.sparing.earlier.all);
         let may_last = self.talk.in_upstream_block() || has_word(text, "begin");
         threats.retain(|it| it.peril != Peril::Locked || may_last);
@@ -147,7 +148,7 @@ impl<C: Client> RelayedSession<'_, C> {
             (has_missed && self.talk.status() == b'T').then(|| Threat::general(Peril::KeyLost)),
         );
         self.sparing.may_have_missed = threats.iter().any(|it| it.peril != Peril::Locked);
-        let (sender, backend) = (self.user.clone(), self.sparing.backend);
+        let (sender, backend) = (self.login.user.clone(), self.sparing.backend);
         (!threats.is_empty()).then_some(Migration {
             threats,
             sender,
@@ -180,7 +181,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 || ["search_path", "schema", "role "].iter().any(|it| has_word(batch, it));
             self.resolve(&mut migration.threats, may_stray).await?;
         }
-        match self.is_in_database {
+        match self.login.is_in_database {
             _ if migration.threats.is_empty() => Ok(()),
             true => self.spare_for(&migration, is_asked).await,
             false if is_asked => self.spare_alone(&migration.threats).await,
@@ -238,9 +239,7 @@ impl<C: Client> RelayedSession<'_, C> {
     /// Frees the tables that can no longer be updated.
     pub(in crate::relay) async fn mend(&mut self) -> Attempt<()> {
         self.sparing.was_refused = false;
-        let mended = self.spare_alone(&[Threat::general(Peril::KeyLost)]).await;
-        self.out.0.extend_from_slice(&std::mem::take(&mut self.reader.unshown));
-        mended
+        self.spare_alone(&[Threat::general(Peril::KeyLost)]).await
     }
 
     async fn spare_alone(&mut self, threats: &[Threat]) -> Attempt<()> {
@@ -266,7 +265,7 @@ impl<C: Client> RelayedSession<'_, C> {
 
     /// In a transaction, a query of ours would keep the batch from choosing another level, and its rollback would undo ours.
     fn may_run_ours(&self, batch: &[u8]) -> bool {
-        self.lost.is_none()
+        self.back.lost.is_none()
             && self.talk.status() != b'E'
             && !(self.talk.in_upstream_block() && controls_transaction(batch))
     }
@@ -316,9 +315,7 @@ impl<C: Client> RelayedSession<'_, C> {
 
     /// Returns no rows if it fails. It waits only for what the client's own statement cannot do without.
     async fn attempt(&mut self, statement: &str) -> Attempt<Rows> {
-        let mut aside = BytesMut::new();
-        let outcome = self.inquire(statement, &mut aside).await?;
-        self.out.0.extend_from_slice(&aside);
+        let outcome = self.inquire(statement).await?;
         match outcome {
             Err(error) if is_interruption(&error) => Err(Stop::Cancelled(error)),
             outcome => Ok(outcome.unwrap_or_default()),
@@ -329,7 +326,7 @@ impl<C: Client> RelayedSession<'_, C> {
     pub(in crate::relay) async fn give_way(&mut self) {
         let text = std::mem::take(&mut self.sparing.suspects);
         self.vacate_for(&text).await;
-        if self.is_in_database
+        if self.login.is_in_database
             && let Some(migration) = self.migration(&text).await
         {
             self.follow().give_way(&migration, None, HASTE).await;
@@ -337,8 +334,8 @@ impl<C: Client> RelayedSession<'_, C> {
     }
 
     async fn vacate_for(&mut self, text: &[u8]) {
-        if !self.is_in_database && drops_database(text, &self.server.database) {
-            self.follow().vacate(&self.login_name).await;
+        if !self.login.is_in_database && drops_database(text, &self.login.server.database) {
+            self.follow().vacate(&self.login.name).await;
         }
     }
 }

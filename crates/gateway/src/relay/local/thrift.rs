@@ -5,7 +5,6 @@
 //!
 //! Invariant: each cost is charged once, to the next hit.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -37,14 +36,6 @@ pub enum Toll {
 #[derive(Default)]
 pub struct Tolls([AtomicU64; 6]);
 
-/// What a session's next hit has to bear.
-#[derive(Default)]
-pub struct Bill {
-    owed: Duration,
-    /// The first read to be served in its transaction.
-    pub opener: Option<Arc<Route>>,
-}
-
 impl<C: Client> RelayedSession<'_, C> {
     /// For a question that has taken this `time`, or zero if it was not timed. Returns what it is charged.
     pub(in crate::relay) fn pay(&mut self, toll: Toll, time: Duration) -> Duration {
@@ -53,21 +44,21 @@ impl<C: Client> RelayedSession<'_, C> {
         if time > 0 && !(1..=time).contains(&least.load(Relaxed)) {
             least.store(time, Relaxed);
         }
-        let (price, bill) = (Duration::from_nanos(least.load(Relaxed)), &mut self.reader.bill);
-        bill.owed = MOST_OWED.min(bill.owed + price);
+        let price = Duration::from_nanos(least.load(Relaxed));
+        self.reader.owed = MOST_OWED.min(self.reader.owed + price);
         price
     }
 
     /// The account of a hit that has saved this `time`, or its shape's price if that is more.
     pub(super) fn charge<'r>(&mut self, route: &'r Route, time: Duration) -> &'r Account {
         let (shared, freshness) = (self.shared(), self.freshness());
-        let (account, bill) = (route.account(shared), &mut self.reader.bill);
-        let (asked, waited) = (std::mem::take(&mut bill.owed), freshness.take_waits());
+        let account = route.account(shared);
+        let (asked, waited) = (std::mem::take(&mut self.reader.owed), freshness.take_waits());
         if !(asked + waited).is_zero() {
             account.note_overhead(asked + waited);
         }
         let saved = price_of(route, account).max(time);
-        bill.opener.iter().for_each(|it| it.account(shared).note_hit_in_block(saved));
+        self.reader.block.opener.iter().for_each(|it| it.account(shared).note_hit_in_block(saved));
         if !route.is_asked_for() {
             freshness.enter_hit(Entry { saved, asked, waited });
         }
@@ -83,7 +74,7 @@ impl<C: Client> RelayedSession<'_, C> {
         let account = || route.account(self.shared());
         let is_locked = |all: &[u32]| all.iter().all(|oid| self.talk.locked.contains(oid));
         let is_cheap = || !route.is_asked_for() && price_of(route, account()) < COSTLY;
-        let would_open = self.talk.in_upstream_block() && self.reader.bill.opener.is_none();
+        let would_open = self.talk.in_upstream_block() && self.reader.block.opener.is_none();
         if self.freshness().is_resting() && is_cheap() && self.staleness().is_zero() {
             Some(
                 "automatic caches rest, since they have lately cost PostgreSQL more than they saved",

@@ -67,7 +67,7 @@ impl<C: Client> RelayedSession<'_, C> {
         start: usize,
     ) -> Attempt<()> {
         let is_out_of_reach = !self.staleness_of_vetting().is_zero();
-        let (vetted, cached) = self.reader.vetted.as_mut().zip(route.cached.as_ref()).or_relay()?;
+        let (vetted, cached) = self.standing.vetting_mut().zip(route.cached.as_ref()).or_relay()?;
         let proof = Proof { cache, has_rows: start < self.out.0.len() };
         if vetted.doubts(cached, cache).is_none() || vetted.confirmed.contains(&proof) {
             return Ok(());
@@ -86,14 +86,14 @@ impl<C: Client> RelayedSession<'_, C> {
         let hashes = messages(&self.out.0[start..]).map(|row| hash(row, is_loose));
         let unmatched = Some(hashes.fold(0, u64::wrapping_add));
         let trial = Trial { proof, is_owners, is_loose, unmatched };
-        self.reader.trial = (proof.has_rows || is_owners).then_some(trial);
-        self.reader.missed = Some(route.clone());
+        self.errand.trial = (proof.has_rows || is_owners).then_some(trial);
+        self.errand.missed = Some(route.clone());
         Err(Stop::RelayedSession)
     }
 
     /// Once its batch has succeeded.
     pub(super) fn conclude_trial(&mut self, route: &Route, trial: &Trial) {
-        let both = self.reader.vetted.as_mut().zip(route.cached.as_ref());
+        let both = self.standing.vetting_mut().zip(route.cached.as_ref());
         let Some((vetted, cached)) = both.filter(|_| trial.unmatched.unwrap_or(0) == 0) else {
             return;
         };

@@ -23,7 +23,7 @@ pub const LONGEST_LAG: Duration = Duration::from_secs(3);
 impl<C: Client> RelayedSession<'_, C> {
     /// The zone in which it reads a watched key's times.
     pub(in crate::relay) fn zone_for_watch(&self) -> Attempt<Option<&Zone>> {
-        self.reader.is_vetted().then(|| self.reader.zone()).ok_or(Stop::Unvetted)
+        self.standing.served().map(|it| it.vetted.zone.as_ref()).ok_or(Stop::Unvetted)
     }
 
     pub(in crate::relay) async fn watch(
@@ -46,7 +46,7 @@ impl<C: Client> RelayedSession<'_, C> {
             self.shared(),
             (watch, catalog, since),
             params,
-            (self.reader.zone(), now),
+            (self.standing.zone(), now),
         )?)
     }
 
@@ -56,7 +56,7 @@ impl<C: Client> RelayedSession<'_, C> {
             && self.talk.is_idle()
             && self.talk.status() == b'I'
             && self.script.is_empty()
-            && self.replies.passing == 0
+            && self.back.replies.passing == 0
     }
 
     /// As [`Self::exchange`], for a session that is listening. It first appends the notifications that are due.
@@ -70,7 +70,7 @@ impl<C: Client> RelayedSession<'_, C> {
     pub(in crate::relay) async fn tell_due_news(&mut self) -> Result<(), Ended> {
         if self.watching.is_due() && self.has_room_for_news()
             || self.freshness().lag() >= LONGEST_LAG
-            || self.lost.is_some()
+            || self.back.lost.is_some()
         {
             let error = match self.tell_news().await {
                 Ok(()) => None,
@@ -98,7 +98,7 @@ impl<C: Client> RelayedSession<'_, C> {
         let watched = self.watching.watches().into_iter().flat_map(|it| it.caches());
         let watched = Vec::from_iter(watched.map(String::from));
         let catalog = self.permit_watches(&watched).await?;
-        self.watching.check(&catalog, self.reader.zone())?;
+        self.watching.check(&catalog, self.standing.zone())?;
         // The rights to a cache that is being made again are unknown. All its keys are told of once it is back.
         for news in all.iter().filter(|it| catalog.cache_named(&it.topic.cache).is_some()) {
             self.epoch = self.epoch.max(news.epoch);
@@ -109,7 +109,7 @@ impl<C: Client> RelayedSession<'_, C> {
 
     /// Fails unless the session may watch those of these `caches` that are in the catalog which it returns.
     async fn permit_watches(&mut self, caches: &[String]) -> Attempt<Arc<Catalog>> {
-        if self.lost.is_some() || self.freshness().lag() >= LONGEST_LAG {
+        if self.back.lost.is_some() || self.freshness().lag() >= LONGEST_LAG {
             let message =
                 "this node has lost its lease from PostgreSQL, and cannot tell what changes";
             return Err(SqlError::refused(message).into());
@@ -118,13 +118,7 @@ impl<C: Client> RelayedSession<'_, C> {
         self.note_lapse();
         loop {
             let (catalog, upstream) = self.catalog()?;
-            let is_trusted = self.reader.is_vetted() && !self.must_renew_vetting();
-            match self
-                .reader
-                .vetted
-                .as_ref()
-                .filter(|it| is_trusted && it.version == catalog.version)
-            {
+            match self.standing.trusted().filter(|it| it.version == catalog.version) {
                 None => self.remedy(Stop::Unvetted, &mut efforts).await?,
                 Some(vetted) => {
                     let mut in_use = caches.iter().filter(|it| catalog.cache_named(it).is_some());

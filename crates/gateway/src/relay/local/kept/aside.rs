@@ -8,7 +8,7 @@ use tributary_upstream::{Message, Rows, Snapshot};
 use tributary_value::SqlError;
 
 use crate::relay::asking::{RELEASE, SAVE, UNDO, is_interruption};
-use crate::relay::conversation::{close_own_portal, put_own_statement};
+use crate::relay::conversation::{close_own_bearings, close_own_portal, put_own_statement};
 use crate::relay::local::{Attempt, Stop};
 use crate::relay::{Client, RelayedSession};
 
@@ -50,6 +50,13 @@ pub fn rows_of(replies: &[Message]) -> Option<Rows> {
     replies.iter().filter(|it| it.tag == b'D').map(|it| it.row().ok()).collect()
 }
 
+/// Has the statements that follow give up at a lock, or after so many `millis`. Returns how many it has added.
+pub fn put_limits(out: &mut BytesMut, millis: u32) -> usize {
+    let limits = ["SET LOCAL lock_timeout = 5", &format!("SET LOCAL statement_timeout = {millis}")];
+    limits.iter().for_each(|it| put_own_statement(out, it.as_bytes()));
+    limits.len()
+}
+
 impl<C: Client> RelayedSession<'_, C> {
     /// Begins one. Returns how many statements that took.
     pub(in crate::relay::local) fn open_aside(&mut self) -> usize {
@@ -61,15 +68,7 @@ impl<C: Client> RelayedSession<'_, C> {
         opening.len()
     }
 
-    /// Has the statements that follow give up at a lock, or after so many `millis`. Returns how many it has added.
-    pub(super) fn limit_aside(&mut self, millis: u32) -> usize {
-        let limits =
-            ["SET LOCAL lock_timeout = 5", &format!("SET LOCAL statement_timeout = {millis}")];
-        limits.iter().for_each(|it| put_own_statement(&mut self.talk.to_send, it.as_bytes()));
-        limits.len()
-    }
-
-    /// The same for a question about the catalogs, whose names must mean what is built in.
+    /// For a question about the catalogs, whose names must mean what is built in. Returns how many statements it has added.
     pub(in crate::relay::local) fn turn_to_catalogs(&mut self) -> usize {
         let settings = [
             "search_path = pg_catalog, pg_temp",
@@ -79,7 +78,7 @@ impl<C: Client> RelayedSession<'_, C> {
         for setting in settings {
             put_own_statement(&mut self.talk.to_send, format!("SET LOCAL {setting}").as_bytes());
         }
-        settings.len() + self.limit_aside(CATALOG_MILLIS)
+        settings.len() + put_limits(&mut self.talk.to_send, CATALOG_MILLIS)
     }
 
     /// Sends it. The replies to so many `opening` statements are left out. Of the rest, counting from zero, those
@@ -95,6 +94,7 @@ impl<C: Client> RelayedSession<'_, C> {
         let replies = self.end_with(if in_block { undo } else { &["COMMIT"] }).await?;
         if self.talk.status() == b'E' {
             close_own_portal(&mut self.talk.to_send);
+            close_own_bearings(&mut self.talk.to_send);
             _ = self.end_with(undo).await?;
         }
         match replies {
@@ -118,9 +118,7 @@ impl<C: Client> RelayedSession<'_, C> {
 
     async fn end_with(&mut self, statements: &[&str]) -> Attempt<Result<Vec<Message>, Failure>> {
         statements.iter().for_each(|it| put_own_statement(&mut self.talk.to_send, it.as_bytes()));
-        let mut unshown = std::mem::replace(&mut self.reader.unshown, BytesMut::new());
-        let replies = self.collect(b"CDENTst", &mut unshown).await?;
-        self.reader.unshown = unshown;
+        let replies = self.collect(b"CDENTst").await?;
         let failure = |error, ended| Failure { error, ended, is_the_clients: false };
         Ok(replies.map_err(|error| failure(error, 0)).and_then(|replies| {
             match replies.iter().find(|it| it.tag == b'E') {
@@ -142,8 +140,8 @@ impl<C: Client> RelayedSession<'_, C> {
         let row = rows_of(replies)?.pop()?;
         let [Some(snapshot), Some(session), Some(landmark)] = &row[..] else { return None };
         self.keeper().landmark.note(landmark, self.freshness());
-        if !self.reader.vetted.as_ref()?.session.is(session) {
-            self.reader.distrust(true);
+        if !self.standing.vetting()?.session.is(session) {
+            self.standing.doubt(true);
             return None;
         }
         snapshot.parse().ok().filter(|_| landmark == expected)

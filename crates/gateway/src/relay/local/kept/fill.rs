@@ -9,16 +9,16 @@ use bytes::{BufMut, Bytes, BytesMut};
 use tokio::time::Instant;
 use tributary_follow::Floor;
 use tributary_kept::{Findings, Grounds, Kept, Key, Ticket};
+use tributary_scan::names_a_moment;
 use tributary_upstream::{Message, Rows, put_message};
 use tributary_value::wire::Format;
 
-use super::aside::Replies;
+use super::aside::{Replies, put_limits};
 use super::{Keepable, Question};
 use crate::codec::{Body, messages};
 use crate::relay::conversation::{
     put_own_definition, put_own_plan, put_own_read, put_own_statement,
 };
-use crate::relay::lifting::names_a_moment;
 use crate::relay::local::{Attempt, Draft, OrRelay, Toll, require};
 use crate::relay::{Client, RelayedSession};
 
@@ -151,12 +151,12 @@ impl<C: Client> RelayedSession<'_, C> {
         self.pay(Toll::Fill, began.elapsed());
         let Some(Filled { kept, grounds }) = filled else {
             keeper.forget_sighting(key.asked);
-            self.reader.sighted = None;
+            self.errand.sighted = None;
             return None.or_relay();
         };
         self.seen = kept.floor.clone();
         self.freshness().look_ahead(&self.seen);
-        if self.reader.is_monotonic() {
+        if self.standing.is_monotonic() {
             self.owe_what_is_shown();
         }
         if query.question.binding.is_some() {
@@ -186,24 +186,25 @@ impl<C: Client> RelayedSession<'_, C> {
     ) -> Attempt<Option<Returns>> {
         let scout = query.needs_scout().then(|| query.scout().or_relay()).transpose()?;
         let opening = self.open_aside();
-        self.talk.take_bearings();
-        let (mut before, mut after) = (0, 0);
-        if let Some([definition, binding]) = scout {
-            if query.recipe.scouts_tables {
-                // This takes the query's locks in the query's order. The savepoint ends the scout's limits.
-                put_own_plan(&mut self.talk.to_send, &query.question.definition, None);
-                put_own_statement(&mut self.talk.to_send, b"SAVEPOINT scout");
-                before = 1 + self.limit_aside(SCOUT_MILLIS);
+        let (before, after) = self.talk.take_bearings_around(|out| {
+            let (mut before, mut after) = (0, 0);
+            if let Some([definition, binding]) = scout {
+                if query.recipe.scouts_tables {
+                    // This takes the query's locks in the query's order. The savepoint ends the scout's limits.
+                    put_own_plan(out, &query.question.definition, None);
+                    put_own_statement(out, b"SAVEPOINT scout");
+                    before = 1 + put_limits(out, SCOUT_MILLIS);
+                }
+                put_own_definition(out, &definition, Some(&binding));
+                if query.recipe.scouts_tables {
+                    put_own_statement(out, b"ROLLBACK TO scout");
+                    after = 1;
+                }
             }
-            put_own_definition(&mut self.talk.to_send, &definition, Some(&binding));
-            if query.recipe.scouts_tables {
-                put_own_statement(&mut self.talk.to_send, b"ROLLBACK TO scout");
-                after = 1;
-            }
-        }
-        let Question { binding, limit, .. } = query.question;
-        put_own_read(&mut self.talk.to_send, definition, *binding, *limit);
-        self.talk.take_bearings();
+            let Question { binding, limit, .. } = query.question;
+            put_own_read(out, definition, *binding, *limit);
+            (before, after)
+        });
         self.talk.ask_hidden(&query.recipe.relations);
         let theirs = [1, 1 + before + usize::from(query.needs_scout()) + after];
         let mut replies = match self.close_aside(opening, &theirs).await? {

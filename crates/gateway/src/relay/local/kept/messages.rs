@@ -7,12 +7,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tributary_kept::Kept;
+use tributary_scan::untraced;
 
 use super::Question;
 use crate::relay::conversation::{Keeping, Statement};
 use crate::relay::local::{Attempt, Draft, require};
 use crate::relay::routes::Route;
-use crate::relay::scan::untraced;
 use crate::relay::{Client, RelayedSession};
 
 /// The end of a `Bind` that has no parameters, and asks for text.

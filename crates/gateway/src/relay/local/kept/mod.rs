@@ -20,10 +20,10 @@ use tokio::time::Instant;
 use tributary_follow::{NOTHING_INCLUDED, Reading, admits_any};
 use tributary_host::Bug;
 use tributary_kept::{Keeper, Kept, Key, Recipe, Shape, Ticket, Verdict};
+use tributary_scan::Lifted;
 use tributary_upstream::literal;
 
 use super::{Attempt, Draft, OrRelay, Stop, Toll, require};
-use crate::relay::lifting::Lifted;
 use crate::relay::routes::Route;
 use crate::relay::vet::Vetted;
 use crate::relay::{Client, RelayedSession};
@@ -69,18 +69,18 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     /// PostgreSQL's reply: one that is kept, or a fill's.
     async fn kept(&mut self, question: &Question<'_>, draft: &mut Draft) -> Attempt<Arc<Kept>> {
         let asked = question.hash();
-        (self.reader.missed, self.reader.sighted) = (Some(question.route.clone()), Some(asked));
+        (self.errand.missed, self.errand.sighted) = (Some(question.route.clone()), Some(asked));
         let is_known = self.keeper().knows(asked);
         if !is_known && question.binding.is_none() {
             // A batch that only describes is not timed.
             self.keeper().note_sighting(asked, DESCRIBING, 0);
         }
-        require(is_known && self.lost.is_none() && self.freshness().is_leased())?;
+        require(is_known && self.back.lost.is_none() && self.freshness().is_leased())?;
         require(self.talk.is_plain() && !self.talk.has_live_portal())?;
         require(self.why_wasteful(&question.route, None).is_none())?;
         let (lifted, shape) = self.shape_of(question).await?;
         let Verdict::Keep(recipe, types) = &shape.verdict else {
-            self.reader.is_pure = matches!(shape.verdict, Verdict::Unwatched(_))
+            self.errand.is_pure = matches!(shape.verdict, Verdict::Unwatched(_))
                 && question.binding.is_some()
                 && self.vetted(&question.route).is_ok_and(Vetted::is_fit);
             return Err(self.decline(&question.route, shape.verdict.objection()));
@@ -94,7 +94,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             question.route.is_kept.store(true, Relaxed);
             question.route.account(self.shared()).note_unkept(None);
         }
-        (self.reader.missed, self.reader.sighted) = (None, None);
+        (self.errand.missed, self.errand.sighted) = (None, None);
         Ok(kept)
     }
 
@@ -118,12 +118,12 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         for may_pin in [true, false] {
             let Some(lifted) = Lifted::of(&question.definition, may_pin) else { break };
             let vetted =
-                self.reader.vetted.as_ref().filter(|_| catalog.version == question.route.version);
+                self.standing.vetting().filter(|_| catalog.version == question.route.version);
             let mut name = vetted.ok_or(Stop::Unvetted)?.session.name();
             lifted.put_shape(&mut name);
             let known = self.keeper().shapes.get(&name, catalog.version, list);
             if known.as_ref().is_none_or(|it| matches!(it.verdict, Verdict::Keep(..)))
-                || self.reader.is_altered
+                || self.standing.doubts().is_altered
             {
                 require(self.vetted(&question.route)?.is_fit())?;
             }
@@ -162,7 +162,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             Ok(kept) if self.is_timely(&kept, draft).await? => {
                 self.keeper().note_hit(shape, &kept);
                 if question.binding.is_some() {
-                    self.charge(&question.route, kept.saves / 4).note_kept_hit(&self.user);
+                    self.charge(&question.route, kept.saves / 4).note_kept_hit(&self.login.user);
                     draft.reads += 1;
                 }
                 return Ok(kept);
@@ -207,7 +207,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         freshness.count_hit();
         self.seen.raise(&kept.floor);
         // Other nodes may not have heard of what its fill saw.
-        if self.reader.is_monotonic() && freshness.epoch_after(kept.floor.moment).is_none() {
+        if self.standing.is_monotonic() && freshness.epoch_after(kept.floor.moment).is_none() {
             self.owe_what_is_shown();
         }
         // No commit is pending for a kept result, since an announcement is made only once it has been heard of.
@@ -231,20 +231,17 @@ impl<'a, C: Client> RelayedSession<'a, C> {
 
     /// One of the application's own, which may be undefined. `None` if PostgreSQL has to be asked.
     fn setting(&self, name: &str) -> Option<Option<&str>> {
-        self.reader.settings.get(name).map(Option::as_deref)
+        self.standing.served()?.settings.get(name).map(Option::as_deref)
     }
 
     async fn ask_settings(&mut self, names: &[String]) -> Attempt<()> {
         let rows =
             names.iter().map(|it| format!("(pg_catalog.current_setting({}, true))", literal(it)));
         let question = format!("VALUES {}", Vec::from_iter(rows).join(","));
-        let mut unshown = std::mem::take(&mut self.reader.unshown);
-        let (began, answer) = (Instant::now(), self.inquire(&question, &mut unshown).await?);
+        let (began, answer) = (Instant::now(), self.inquire(&question).await?);
         self.pay(Toll::Brief, began.elapsed());
-        self.reader.unshown = unshown;
-        for (name, value) in names.iter().zip(answer.or_relay()?.into_iter().flatten()) {
-            self.reader.settings.insert(name.clone(), value);
-        }
+        let values = answer.or_relay()?.into_iter().flatten();
+        self.standing.served_mut().or_relay()?.settings.extend(names.iter().cloned().zip(values));
         Ok(())
     }
 }

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use tributary_kept::{SECRETS, Shape, Study, Verdict};
+use tributary_scan::Lifted;
 use tributary_schema::Watchlist;
 use tributary_upstream::{Message, put_message};
 
@@ -13,7 +14,6 @@ use super::Keepable;
 use super::aside::Failure;
 use super::fill::joined;
 use crate::relay::conversation::{Keeping, put_own_definition, put_own_plan, put_own_statement};
-use crate::relay::lifting::Lifted;
 use crate::relay::local::{Attempt, OrRelay, require};
 use crate::relay::{Client, RelayedSession};
 

@@ -12,7 +12,7 @@ use bytes::BytesMut;
 use tributary_upstream::put_message;
 use tributary_value::{SqlError, SqlResult, SqlState};
 
-use super::scan::{Kind, Tokens, statements};
+use crate::{Kind, Tokens, statements};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Piece {

@@ -2,7 +2,7 @@
 //!
 //! Invariant: it goes by their words alone, so PostgreSQL may yet refuse what is found here.
 
-use super::scan::{Token, Tokens, as_name};
+use crate::{Token, Tokens, as_name};
 
 pub enum Indirect<'a> {
     /// A cursor's rows are those of this moment. Its query starts at this offset.

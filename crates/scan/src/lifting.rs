@@ -8,8 +8,8 @@
 
 use bytes::BufMut;
 
-use super::literals::{self, Literal};
-use super::scan::{Token, Tokens};
+use crate::literals::{self, Literal};
+use crate::tokens::{Token, Tokens};
 
 /// PostgreSQL reads the clock for each of these, when it is given as a date or a time.
 const MOMENTS: [&[u8]; 4] = [b"now", b"today", b"tomorrow", b"yesterday"];

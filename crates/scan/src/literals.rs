@@ -9,7 +9,7 @@
 
 use std::ops::Range;
 
-use super::scan::{Token, Tokens};
+use crate::tokens::{Token, Tokens};
 
 /// The oids of the types that literals have. That of a string is yet to be resolved.
 const STRING: u16 = 0;

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tributary_sql::Threats;
 use tributary_value::SqlState;
 
-use super::scan::{Token, Tokens};
+use crate::tokens::{Token, Tokens};
 
 /// Dropping one of these takes no key, unless that cascades.
 const KEYLESS: [&str; 8] =
@@ -37,12 +37,6 @@ fn calls(text: &[u8]) -> impl Iterator<Item = String> {
             _ => None,
         }
     })
-}
-
-pub fn has_word(text: &[u8], word: &str) -> bool {
-    let (word, lower) = (word.as_bytes(), |byte: u8| byte | 0x20);
-    text.windows(word.len())
-        .any(|it| lower(it[0]) == lower(word[0]) && it.eq_ignore_ascii_case(word))
 }
 
 /// Adds to what was `found` before. `text` may be several, with a zero byte after each. `routines` are the bodies of those that may alter a table.
