@@ -322,7 +322,7 @@ async fn only_a_session_that_asks_may_go_back_and_never_behind_its_own_write() {
 /// What waits in its sockets when it wakes makes it seem to be in touch.
 #[tokio::test]
 async fn a_node_that_has_not_heard_of_the_first_cache_holds_its_commits() {
-    let pair = Pair::start(3).await;
+    let pair = Pair::start_with(3, &super::MINORITY).await;
     let (reader, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
     let writer = pair.through(2, "app").await;
     let (table, cache) = TABLE.split_once('\n').unwrap();
