@@ -124,6 +124,8 @@ fn describe(
         }
         _ => "no cache has its shape",
     });
+    // That it can have no cache does not say why its kept results were passed over.
+    let obstacle = obstacle.filter(|_| usage.kept == 0 || hindrance.is_none());
     let mut reasons = Vec::from_iter(obstacle.or(hindrance).or(delay.map(String::from)));
     let unkept = usage.unkept.as_ref().filter(|_| served_by == "postgres");
     reasons.extend(unkept.map(|why| format!("its results are not kept: {why}")));
