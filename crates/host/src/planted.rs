@@ -79,8 +79,12 @@ pub enum Bug {
     DirectFillLags,
     /// A fill says that its answer has never changed, so it is not held until every node shows it.
     FillHidesChange,
-    /// The keys that every other epoch changed are not stamped, so their memos go on answering.
+    /// The keys that every other epoch changed are not stamped, so their pages go on answering.
     StampsMissed,
+    /// A page does not take the last of its patches.
+    PatchMissed,
+    /// A page's slots are patched at the newest epoch, and not at their reader's.
+    SlotRunsAhead,
     /// A watched key misses the changes that come while it is being looked at, to keys that it had not read before.
     WatchDeafWhileLooking,
     /// A shared subplan is taken to be exact at every later epoch.
@@ -179,7 +183,7 @@ pub enum Bug {
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 82] = [
+    pub const ALL: [Bug; 84] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -215,6 +219,8 @@ impl Bug {
         Bug::DirectFillLags,
         Bug::FillHidesChange,
         Bug::StampsMissed,
+        Bug::PatchMissed,
+        Bug::SlotRunsAhead,
         Bug::WatchDeafWhileLooking,
         Bug::SubplanGoesStale,
         Bug::BoundStandsStill,
@@ -303,6 +309,8 @@ impl fmt::Display for Bug {
             Bug::DirectFillLags => "direct-fill-lags",
             Bug::FillHidesChange => "fill-hides-change",
             Bug::StampsMissed => "stamps-missed",
+            Bug::PatchMissed => "patch-missed",
+            Bug::SlotRunsAhead => "slot-runs-ahead",
             Bug::WatchDeafWhileLooking => "watch-deaf-while-looking",
             Bug::BoundStandsStill => "bound-stands-still",
             Bug::SubplanGoesStale => "subplan-goes-stale",

@@ -75,6 +75,11 @@ impl Caches {
         Some(handle.clone())
     }
 
+    /// Those that have been read on this node.
+    pub fn handles(&self) -> Vec<CacheHandle> {
+        self.published.pin().values().cloned().collect()
+    }
+
     /// Forgets the caches that were dropped by the time of `catalog`, and their counts.
     pub fn forget_dropped(&self, catalog: &Catalog) {
         let caches = self.published.pin();
@@ -90,11 +95,13 @@ impl Caches {
     pub fn local_stats(&self) -> BTreeMap<CacheId, CacheStats> {
         let caches = self.published.pin();
         let stats = caches.iter().map(|(id, cache)| {
-            let keys = cache.plans().map(|it| it.keys.load(Relaxed) as u64).sum();
-            let bytes = cache
-                .plans()
-                .map(|it| (it.bytes.load(Relaxed) + it.shared_bytes.load(Relaxed)) as u64)
-                .sum();
+            let (mut keys, mut bytes) = (0, 0);
+            for plan in cache.plans() {
+                let [pages, of_pages] = plan.shelves.totals();
+                keys += (pages + plan.keys.load(Relaxed)) as u64;
+                bytes +=
+                    (of_pages + plan.bytes.load(Relaxed) + plan.shared_bytes.load(Relaxed)) as u64;
+            }
             let (hits, misses) = (cache.tally.hits.get(), cache.tally.misses.get());
             let fill = cache.plans().map(|it| it.fill_cost.usual()).max().unwrap_or_default();
             let (saved, upkeep) =
@@ -118,7 +125,7 @@ impl Caches {
 }
 
 /// A catalog also lacks the caches that were made after it, and those may have been read by now.
-fn was_dropped(id: CacheId, catalog: &Catalog) -> bool {
+pub fn was_dropped(id: CacheId, catalog: &Catalog) -> bool {
     id.0 <= catalog.last_id && !catalog.caches.contains_key(&id)
 }
 

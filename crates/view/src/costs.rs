@@ -5,13 +5,14 @@
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::task::Context;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use tokio::time::Instant;
 use tributary_value::meter;
+
+use crate::policy::POPULAR;
 
 /// Of the meter's, for a direct fill: some thousands of rows, or two milliseconds of expressions.
 pub const MOST_DIRECT_STEPS: u64 = 1 << 21;
@@ -37,6 +38,11 @@ impl Saving {
         // The first few lookups go to different shards, and find their code and data cold.
         let first = lookups.min(12) as f32;
         Self(AROUND_A_FILL + 6.0 * first + 1.2 * lookups as f32 + bytes_read as f32 / 400.0)
+    }
+
+    /// For a node that would have to run its program, at this `price`.
+    pub fn of_program(Price(price): Price) -> Self {
+        Self(price)
     }
 
     /// For any other node, which would have to ask the owner.
@@ -109,33 +115,6 @@ impl Price {
     pub fn time(self) -> Duration {
         Duration::from_micros(self.0 as u64)
     }
-
-    /// What sparing it saves for each byte. Two of the `reads` are not believed, or a scan of cold keys would count.
-    pub fn worth(self, reads: u8, bytes: usize) -> f32 {
-        f32::from(reads.saturating_sub(2)) * self.0 / bytes as f32
-    }
-}
-
-/// What it last took to fill a resident key directly.
-#[derive(Default)]
-pub struct Reassembly(Average);
-
-impl Reassembly {
-    /// What an attempt that has failed is taken to cost.
-    const FAILURE: Price = Price(10_000.0);
-
-    pub fn get(&self) -> Option<Price> {
-        Some(Price(self.0.get())).filter(|price| price.0 > 0.0)
-    }
-
-    pub fn record(&self, price: Option<Price>) {
-        self.0.set(price.unwrap_or(Self::FAILURE).0);
-    }
-
-    /// That may have been bad luck, so each step that is taken instead brings another try nearer.
-    pub fn fade(&self) {
-        self.0.set(self.0.get() * 0.9);
-    }
 }
 
 /// What some work took while it was not waiting.
@@ -206,10 +185,11 @@ impl Upkeep {
         Some(Price(self.typical.get())).filter(|price| price.0 > 0.0)
     }
 
-    /// Whether a step, with waking the maintainer for it, costs more than a `fill`.
-    pub fn exceeds(&self, fill: Price) -> bool {
+    /// Whether a run of the program at this `price` is the cheaper way to take a change. A step also has to wake the
+    /// maintainer, and is taken for changes that nobody reads.
+    pub fn exceeds(&self, price: Price) -> bool {
         let around = Saving::of_hop(0).0;
-        fill.0 <= around + self.typical().map_or(around, |step| step.0)
+        price.0 <= 2.0 * (around + self.typical().map_or(around, |step| step.0))
     }
 
     pub fn record(&self, spent: Price, typical: Option<Price>) {
@@ -219,53 +199,6 @@ impl Upkeep {
 
     pub fn spent(&self) -> Duration {
         Duration::from_nanos(self.spent_nanos.load(Relaxed))
-    }
-}
-
-/// Whether it pays to keep a cache's keys from their first read.
-///
-/// That wins a fill if the key is read again, and otherwise loses what keeping it took. Every key is
-/// counted as if it had been kept, so the account recovers when keys begin to come back.
-///
-/// It is also charged for each read that is shared, forwarded or kept where a direct fill would have done.
-#[derive(Default)]
-pub struct Wagers {
-    /// Second reads that are not yet in the account. A hit may add one, so this takes no lock.
-    won: AtomicU32,
-    /// The microseconds that have been lost, and as of when.
-    account: Mutex<(f32, Option<Instant>)>,
-    /// Whether the last key was turned down.
-    is_losing: AtomicBool,
-}
-
-impl Wagers {
-    /// A cache may lose this many microseconds at once, which is some thousands of small keys.
-    const STAKE: f32 = 100_000.0;
-    /// And so many each second, half a percent of a core. So a quiet node keeps every key.
-    const ALLOWANCE: f32 = 5_000.0;
-
-    /// Notes that some key has now had so many `reads`.
-    pub fn count(&self, reads: u8) {
-        if reads == 2 {
-            self.won.fetch_add(1, Relaxed);
-        }
-    }
-
-    /// Whether new keys come faster than the allowance pays for.
-    pub fn are_spent(&self) -> bool {
-        self.is_losing.load(Relaxed)
-    }
-
-    /// Notes a key's first read, or another that could have been filled directly, and says whether to keep it.
-    pub fn place(&self, Saving(fill): Saving) -> bool {
-        // Letting it in takes about as long as the smallest fill, and building state a third more.
-        let keeping = Saving::of_fill(1, 0).0 + fill / 3.0;
-        let (now, (lost, then)) = (Instant::now(), &mut *self.account.lock());
-        let allowed = then.replace(now).map_or(0.0, |then| (now - then).as_secs_f32());
-        let won = self.won.swap(0, Relaxed) as f32 * (fill + keeping);
-        *lost = (*lost + keeping - won - allowed * Self::ALLOWANCE).clamp(0.0, 2.0 * Self::STAKE);
-        self.is_losing.store(*lost > Self::STAKE, Relaxed);
-        *lost <= Self::STAKE
     }
 }
 
@@ -285,8 +218,6 @@ pub struct FillCost {
     direct_time: Average,
     direct_steps: Average,
     direct_share: Average,
-    /// The share of the reads of lukewarm keys' memos that find them stale.
-    stale_share: Average,
 }
 
 #[derive(Default)]
@@ -370,15 +301,23 @@ impl FillCost {
         }
     }
 
-    /// Notes an attempt at a direct fill.
-    pub fn record_direct(&self, has_succeeded: bool, took: Took) {
-        self.direct_share.record(f32::from(u8::from(has_succeeded)));
+    /// Notes a direct fill, and returns its price. That goes by its steps, which unlike its time do not depend on luck.
+    pub fn record_direct(&self, took: Took) -> Price {
+        self.record_way(true);
+        self.record_steps(took);
+        // One that has lost its core must not move the average far.
+        self.direct_time.record(took.price().0.min(AROUND_A_FILL + 8.0 * self.direct_time.get()));
+        Price(self.direct_time.get() * took.steps as f32 / self.direct_steps.get().max(1.0))
+    }
+
+    /// Of an attempt at one.
+    pub fn record_steps(&self, took: Took) {
         self.direct_steps.record(took.steps as f32);
-        if has_succeeded {
-            // One that has lost its core must not move the average far.
-            self.direct_time
-                .record(took.price().0.min(AROUND_A_FILL + 8.0 * self.direct_time.get()));
-        }
+    }
+
+    /// Notes whether a miss that tried to be direct could be.
+    pub fn record_way(&self, was_direct: bool) {
+        self.direct_share.record(f32::from(u8::from(was_direct)));
     }
 
     /// False if most attempts would use up their steps for nothing.
@@ -400,39 +339,17 @@ impl FillCost {
         Price(self.direct_time.get())
     }
 
-    pub fn record_memo(&self, is_stale: bool) {
-        // Never zero, which an average takes for having no samples.
-        self.stale_share.record(if is_stale { 1.0 } else { 0.01 });
-    }
-
-    /// What a memo saves a read, and how much more a resident result does. That is never taken for little, since
-    /// only a resident key is sure of an answer.
-    pub fn savings(&self) -> (Price, Price) {
-        let (direct, stale) = (self.direct_time.get(), self.stale_share.get());
-        (Price(direct * (1.0 - stale)), Price(direct * (0.25 + 0.75 * stale)))
-    }
-
     /// What it takes a typical machine to fill a key with its state and let it in.
     pub fn of_keeping(&self) -> Duration {
         Price(self.work.get() + Saving::of_fill(1, 0).0).time()
     }
 
-    /// Whether a key that has had so many `reads` should try to become resident, though its node is thrifty.
-    /// Each try has been paid for: by many reads, or by fills where a step `would_have_done` for less.
-    pub fn has_earned_a_try(&self, reads: u8, would_have_done: bool) -> bool {
-        let every = if would_have_done { self.reads_to_repay() } else { MOST_DIRECT_READS };
-        reads == u8::MAX || reads.is_multiple_of(every)
-    }
-
-    /// How many direct fills take as long as it does to fill a key with its state and let it in.
-    fn reads_to_repay(&self) -> u8 {
-        match self.direct_time.get() {
-            0.0 => 2,
-            direct => {
-                let keeping = self.time.get() + Saving::of_fill(1, 0).0;
-                ((keeping / direct) as u8).clamp(2, MOST_DIRECT_READS)
-            }
-        }
+    /// Whether a key's so many direct `fills` have once more taken as long as it does to build a circuit and let it in.
+    pub fn repays_a_circuit(&self, fills: u8) -> bool {
+        let keeping = self.time.get() + Saving::of_fill(1, 0).0;
+        let every =
+            ((keeping / self.direct_time.get()) as u8).clamp(POPULAR / 2, MOST_DIRECT_READS);
+        fills == u8::MAX || fills.is_multiple_of(every)
     }
 
     pub fn usual_time(&self) -> Duration {
@@ -473,29 +390,5 @@ impl FillCost {
         let excess = (self.pace.get() / of_node.get() / USUAL_SPREAD).max(1.0);
         self.unit.0.set(self.pace.get() / excess);
         Saving(reckoned.0 * excess)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// How many of 20,000 new keys are kept, if one in `returning` is read again.
-    async fn kept(wagers: &Wagers, returning: usize, gap: Duration) -> usize {
-        let mut kept = 0;
-        for key in 1..=20_000_usize {
-            kept += usize::from(wagers.place(Saving(60.0)));
-            wagers.count(if key.is_multiple_of(returning) { 2 } else { 3 });
-            tokio::time::advance(gap).await;
-        }
-        kept
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn keys_are_kept_from_their_first_read_while_they_come_back_or_are_few() {
-        let (wagers, busy) = (Wagers::default(), Duration::from_micros(100));
-        assert!((2000..4000).contains(&kept(&wagers, 10, busy).await));
-        assert!(kept(&wagers, 1, busy).await > 18_000);
-        assert_eq!(kept(&wagers, usize::MAX, 100 * busy).await, 20_000);
     }
 }

@@ -4,22 +4,18 @@
 
 use std::sync::Arc;
 
-use tributary_epoch::Cluster;
+use tributary_epoch::{Cluster, Epoch};
 use tributary_host::Host;
 use tributary_shard::Shards;
 
-use crate::costs::Price;
 use crate::dataflow::shared::Subplans;
 use crate::inbox::Inbox;
-use crate::memos::Memos;
+use crate::page::Pages;
 use crate::parking::Quarter;
 use crate::policy::Policy;
 use crate::published::Published;
 use crate::resident::{Resident, Residents};
 use crate::thrift::Thrift;
-
-/// A reader does not mind a fill that takes no longer than this.
-const UNFELT: Price = Price(500.0);
 
 /// What fills and the maintainer have in common: where results come from, where they are kept, who
 /// decides on that, and how a result gets from the one to the other.
@@ -28,7 +24,7 @@ pub struct Keeping {
     pub cluster: Cluster,
     pub shards: Shards,
     pub residents: Arc<Residents>,
-    pub memos: Memos,
+    pub pages: Pages,
     pub subplans: Arc<Subplans>,
     pub policy: Policy,
     pub thrift: Thrift,
@@ -40,34 +36,39 @@ impl Keeping {
         self.thrift.applies_to(&cache.debt, self.residents.quarter())
     }
 
-    /// Whether this node does without a cache's owners. While a cache is quiet, a hop costs nothing that is
-    /// scarce, and saves memory.
-    pub fn is_self_sufficient(&self, cache: &Published) -> bool {
-        cache.fill_cost.is_at_hand() && (cache.wagers.are_spent() || self.is_thrifty_with(cache))
+    /// Whether this node has no time for a cache's circuits, and can do without them and their owners.
+    pub fn prefers_pages(&self, cache: &Published) -> bool {
+        cache.fill_cost.is_at_hand() && self.is_thrifty_with(cache)
     }
 
-    /// Whether a result's readers fill it directly while it is parked, so that no step has to wait for it.
-    pub fn reassembles(&self, resident @ Resident { cache, .. }: &Resident) -> bool {
-        let price = resident.price_of_reassembly();
-        self.is_thrifty_with(cache)
-            && cache.fill_cost.is_at_hand()
-            && (price <= UNFELT || cache.upkeep.exceeds(price))
+    /// Whether a result's readers make a page of it instead, so that no step has to wait for it.
+    pub fn reassembles(&self, resident: &Resident) -> bool {
+        !resident.is_needed() && self.prefers_pages(&resident.cache)
     }
 
-    /// Whether that is also less work than a step.
-    pub fn would_rather_reassemble(&self, resident: &Resident) -> bool {
-        self.reassembles(resident) && resident.cache.upkeep.exceeds(resident.price_of_reassembly())
+    /// The frames after a source was dropped are silent about it. The schema is at least as new as the newest.
+    pub fn has_sources_of(&self, cache: &Published) -> bool {
+        let schema = self.cluster.schema();
+        cache.definition.sources.iter().all(|it| schema.sources.contains_key(it))
+    }
+
+    /// Has the pages' stamps hear the frames that have come, unless they have got to `epoch`.
+    #[inline]
+    pub fn stamp_frames(&self, epoch: Epoch) {
+        if epoch > self.pages.stamps.heard() {
+            self.pages.stamps.catch_up(&self.host, &self.cluster, self.pages.bytes() > 0);
+        }
     }
 
     pub async fn keep_time(self: Arc<Self>) {
         loop {
             tokio::time::sleep(Quarter::LENGTH).await;
             self.residents.begin_quarter();
-            // Memos may have earned more room, though no write or offer comes.
+            // Pages may have earned more room, though no write or offer comes.
             if self.thrift.applies_to_any(self.residents.quarter()) {
                 self.inbox.nudge();
             }
-            self.memos.sweep().await;
+            self.pages.sweep().await;
         }
     }
 }

@@ -1,15 +1,15 @@
 //! The partial half of the dataflow: query results in memory, kept current by deltas.
 //!
 //! ```text
-//!  read ──> resident ──(miss)──> serve ──> the key's owner, or a fill ──> a program, or dataflow::open
-//!              ^                                        │ candidate
-//!              └──────────── maintain <─────────────────┘
-//!                               │  ^ frames and changes
-//!                        dataflow::step
+//!  read ──> page ──> resident ──(miss)──> serve ──> the key's owner, or a fill ──> a program, or dataflow::open
+//!            ^          ^                                  │ reply    │ candidate
+//!            │          └──────────── maintain <───────────│──────────┘
+//!            └── stamps <── frames ──> dataflow::step      │
+//!            └─────────────────────────────────────────────┘
 //! ```
 //!
-//! [`Views`] answers hits itself. In `serve`, `Misses` decides where any other read goes: `Direct` repeats a
-//! memo or fills it on the spot, or a `Forwarder` asks another node, whose `Owner` answers, or the `Filler` answers here.
+//! [`Views`] answers hits itself. In `serve`, `Misses` decides where any other read goes: `Direct` runs its
+//! program on the spot, or a `Forwarder` asks another node, whose `Owner` answers, or the `Filler` answers here.
 //! `Caches` knows which caches can be read, and the `Maintainer` is a task of its own.
 //!
 //! Invariant: an answer is the cache's query at the epoch that it is labelled with. Anything that
@@ -26,9 +26,9 @@ mod inbox;
 mod keeping;
 mod key;
 mod maintain;
-mod memos;
 mod oversized;
 mod owners;
+mod page;
 mod parking;
 mod policy;
 mod program;
@@ -66,13 +66,13 @@ use crate::inbox::Inbox;
 use crate::keeping::Keeping;
 use crate::key::Key;
 use crate::maintain::{Eviction, Maintainer};
-use crate::memos::Memos;
 pub use crate::oversized::TooLarge;
+use crate::page::Pages;
 use crate::policy::Policy;
 pub use crate::published::{CacheHandle, Published};
 pub use crate::request::{At, Formats, Request, Served};
 use crate::resident::Residents;
-use crate::serve::Misses;
+use crate::serve::{Misses, Read};
 use crate::tally::Answer;
 use crate::thrift::Thrift;
 use crate::watch::Watcher;
@@ -115,7 +115,7 @@ impl Views {
             cluster: cluster.clone(),
             shards,
             residents: residents.clone(),
-            memos: Memos::new(budget),
+            pages: Pages::new(budget),
             subplans: Arc::new(Subplans::new(
                 host.clone(),
                 cluster.clone(),
@@ -189,10 +189,7 @@ impl Views {
     fn hit_key(&self, request: &Request, out: &mut BytesMut) -> Option<Answer> {
         let (key, epoch) =
             (Key::new(request.cache, request.args), request.earliest(&self.0.cluster));
-        match self.0.residents.read(request, &key, epoch, out) {
-            Some(served) => Some(Answer::hit(served)),
-            None => self.0.misses.read_at_once(request, &key, epoch, out),
-        }
+        self.0.misses.read_at_once(Read { request, key: &key, epoch }, out)
     }
 
     /// Appends the result, wherever it has to come from. The caller bounds the wait.

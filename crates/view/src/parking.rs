@@ -145,7 +145,7 @@ impl Parking {
         self.is_wanted.store(false, SeqCst);
     }
 
-    /// A reader could make no answer of its page and cells. Whoever wants it next has it evicted.
+    /// A reader could make no answer of it, or has made a page that takes its place. Whoever wants it next has it evicted.
     pub fn spoil(&self) {
         self.is_spoiled.store(true, SeqCst);
         self.mark();

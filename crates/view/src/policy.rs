@@ -6,8 +6,8 @@
 //! cost is taken off, at prices that are measured as it is stepped. Who owns a key, and which nodes
 //! are away, play no part: in a large cluster some node always is.
 //!
-//! Free memory is not reason enough to keep a key, or to step it, since both take time. Most keys of
-//! some caches are never read again, and then a key is kept only from its second read ([`Wagers`](crate::costs::Wagers)).
+//! [Pages](crate::page) and circuits have one budget, and are compared by that score. Whether there is time to build a circuit
+//! at all is [thrift's](crate::thrift) to say.
 //!
 //! Counts saturate, so the hottest keys are read without writing to shared memory, and all are
 //! halved from time to time. A key that was hot would outlast many halvings, so a result's count
@@ -205,9 +205,13 @@ impl Policy {
     /// count, or a few huge results could keep out for good the small ones that would end the overload.
     pub fn admits(&self, saving: Saving, reads: u8, bytes: usize) -> bool {
         let bar = self.bar();
+        bar == 0.0 || reads >= 2 && saving.score(self.believed(reads), bytes) >= bar
+    }
+
+    /// How many of a newcomer's `reads` count.
+    pub fn believed(&self, reads: u8) -> u8 {
         let least = if self.is_overloaded.load(Relaxed) { POPULAR } else { 2 };
-        let believed = if reads >= least { reads - 2 } else { 0 };
-        bar == 0.0 || reads >= 2 && saving.score(believed, bytes) >= bar
+        if reads >= least { reads - 2 } else { 0 }
     }
 
     pub fn saving_of_fill(&self, cost: &FillCost, reckoned: Saving, took: Took) -> Saving {
@@ -227,27 +231,9 @@ impl Policy {
         self.admits(cache.fill_cost.usual_saving(), reads, bytes)
     }
 
-    /// Whether the read that brings a key to so many `reads` should try to keep it, where it could be filled directly.
-    ///
-    /// Once memory is full, and the cache has used up its [allowance](Wagers), each try has to be paid for by direct
-    /// fills that cost as much. So at most half of the time goes to keys that are turned away, or not read again.
-    pub fn is_due(&self, cache: &Published, reads: u8) -> bool {
-        let Published { wagers, fill_cost, .. } = cache;
-        let is_allowed = || wagers.place(fill_cost.usual_saving());
-        if self.bar() == 0.0 {
-            return reads >= 2 || !wagers.are_spent() || is_allowed();
-        }
-        self.admits_usual(cache, reads) && (is_allowed() || fill_cost.has_earned_a_try(reads, true))
-    }
-
-    /// Whether a key that is about to be filled has to be read again first, although there is room.
-    pub fn wants_second_read(&self, cache: &Published, hash: u64) -> bool {
-        if self.bar() != 0.0 {
-            return false;
-        }
-        let reads = self.estimate(hash);
-        cache.wagers.count(reads);
-        reads < 2 && !cache.wagers.place(cache.fill_cost.usual_saving())
+    /// Whether a key's next read should try to give it a circuit, where it could be filled directly.
+    pub fn is_due(&self, cache: &Published, hash: u64) -> bool {
+        self.bar() == 0.0 || self.admits_usual(cache, self.estimate(hash).saturating_add(1))
     }
 
     /// What a copy of another node's result would save, if one should be made here. A copy takes a

@@ -14,10 +14,11 @@ use tributary_host::Counter;
 use tributary_schema::{Cache, Clock, Operator, Plan, Query, Scan, Sliding, SourceId, SourceKind};
 use tributary_value::{Expr, SqlError, SqlState, Type, Value};
 
-use crate::costs::{FillCost, Upkeep, Wagers};
+use crate::costs::{FillCost, Upkeep};
 use crate::dataflow::shared::{Sharing, Subplans};
 use crate::key::Key;
 use crate::oversized::{Oversized, REPORTED_FOR};
+use crate::page::{Patterns, Shelves};
 use crate::program::Program;
 use crate::tally::Tally;
 use crate::thrift::Debt;
@@ -38,10 +39,11 @@ pub struct Published {
     /// The argument that names the shard where its fills start.
     pub(crate) start: Option<usize>,
     pub(crate) program: Program,
+    pub(crate) patterns: Patterns,
+    pub(crate) shelves: Shelves,
     pub(crate) slider: Option<Slider>,
     pub(crate) fill_cost: FillCost,
     pub(crate) upkeep: Upkeep,
-    pub(crate) wagers: Wagers,
     pub(crate) debt: Debt,
     pub(crate) oversized: Oversized,
     /// Why a read last had to do without it, and when.
@@ -50,6 +52,7 @@ pub struct Published {
     pub(crate) fills: Counter,
     /// Key lookups that fills made, for each of the definition's sources.
     pub(crate) upqueries: Vec<Counter>,
+    /// Of its circuits.
     pub(crate) keys: AtomicUsize,
     pub(crate) bytes: AtomicUsize,
     /// Of the subplans that its results share.
@@ -64,10 +67,11 @@ impl Published {
             slider: None,
             width: plan.body.width() + plan.decorations.iter().map(Scan::width).sum::<usize>(),
             program: Program::of(plan, arguments_of(&definition)),
+            patterns: Patterns::of(&definition),
+            shelves: Shelves::new(definition.clone()),
             start: start_of(&definition),
             fill_cost: FillCost::default(),
             upkeep: Upkeep::default(),
-            wagers: Wagers::default(),
             debt: Debt::default(),
             oversized: Oversized::default(),
             bypass: Mutex::default(),

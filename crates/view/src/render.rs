@@ -22,8 +22,11 @@ const MOST_BYTES: usize = 256 << 20;
 /// About a tenth of a second.
 pub const MOST_STEPS: u64 = 1 << 27;
 
+/// A `DataRow`'s tag, its length and its number of fields.
+pub const ROW_HEADER: usize = 7;
+
 /// Writes one reply, within what that may take.
-struct Writer<'a> {
+pub struct Writer<'a> {
     request: &'a Request<'a>,
     last_byte: usize,
     meter: Meter,
@@ -142,7 +145,7 @@ fn decode<'f>(fields: impl Iterator<Item = Option<Field<'f>>>) -> SqlResult<Row>
 }
 
 impl<'a> Writer<'a> {
-    fn new(request: &'a Request, out: &BytesMut) -> Self {
+    pub fn new(request: &'a Request, out: &BytesMut) -> Self {
         Self { request, last_byte: out.len() + MOST_BYTES, meter: Meter::new(MOST_STEPS) }
     }
 
@@ -153,7 +156,7 @@ impl<'a> Writer<'a> {
         mut computed: &[Field<'f>],
         out: &mut BytesMut,
     ) -> SqlResult<()> {
-        let Request { cache, args, formats, .. } = *self.request;
+        let Request { cache, formats, .. } = *self.request;
         let (plan, columns) = (&cache.definition.plan, &cache.definition.query.columns);
         if formats.has_ranks {
             let body = decode((0..plan.body.width()).map(field))?;
@@ -163,40 +166,59 @@ impl<'a> Writer<'a> {
         let [high, low] = (columns.len() as u16).to_be_bytes();
         out.extend_from_slice(&[b'D', 0, 0, 0, 0, high, low]);
         for (column, (output, described)) in plan.outputs.iter().zip(columns).enumerate() {
-            let (ty, format) = (described.ty, formats.of_column(column));
-            let picked = match (output, computed) {
-                (Expr::Column(column), _) => Some(Picked::of(field(*column))),
-                (_, [first, rest @ ..]) if is_computed(output) => {
+            match computed {
+                [first, rest @ ..] if is_computed(output) => {
+                    wire::write_stored(out, *first, described.ty, formats.of_column(column))?;
                     computed = rest;
-                    Some(Picked::Stored(*first))
+                    self.check_length(out)?;
                 }
-                _ => pick(output, field),
-            };
-            match picked {
-                Some(Picked::Stored(field)) => wire::write_stored(out, field, ty, format)?,
-                Some(Picked::Value(value)) => wire::write_field(out, value, ty, format),
-                None => {
-                    let row = match &decoded {
-                        Some(row) => row,
-                        None => decoded.insert(decode((0..cache.width).map(field))?),
-                    };
-                    let value = self.meter.run(|| output.eval(row, &Scope::new(args)))?;
-                    wire::write_field(out, &value, ty, format);
-                }
-            }
-            if out.len() > self.last_byte {
-                return Err(SqlError::new(
-                    SqlState::PROGRAM_LIMIT_EXCEEDED,
-                    "the result is too large",
-                ));
+                _ => self.write_output(column, field, &mut decoded, out)?,
             }
         }
         if plan.outputs.len() > columns.len() {
             self.write_tail(&plan.outputs[columns.len()..], field, out)?;
         }
-        let length = (out.len() - start - 1) as u32;
-        out[start + 1..start + 5].copy_from_slice(&length.to_be_bytes());
+        end_row(start, out);
         Ok(())
+    }
+
+    /// The row is `decoded` when an output first needs that.
+    #[inline(always)]
+    pub fn write_output<'f>(
+        &mut self,
+        column: usize,
+        field: impl Fn(usize) -> Option<Field<'f>> + Copy,
+        decoded: &mut Option<Row>,
+        out: &mut BytesMut,
+    ) -> SqlResult<()> {
+        let Request { cache, args, formats, .. } = *self.request;
+        let (output, format) = (&cache.definition.plan.outputs[column], formats.of_column(column));
+        let ty = cache.definition.query.columns[column].ty;
+        let picked = match output {
+            Expr::Column(column) => Some(Picked::of(field(*column))),
+            _ => pick(output, field),
+        };
+        match picked {
+            Some(Picked::Stored(field)) => wire::write_stored(out, field, ty, format)?,
+            Some(Picked::Value(value)) => wire::write_field(out, value, ty, format),
+            None => {
+                let row = match decoded {
+                    Some(row) => row,
+                    None => decoded.insert(decode((0..cache.width).map(field))?),
+                };
+                let value = self.meter.run(|| output.eval(row, &Scope::new(args)))?;
+                wire::write_field(out, &value, ty, format);
+            }
+        }
+        self.check_length(out)
+    }
+
+    #[inline]
+    fn check_length(&self, out: &BytesMut) -> SqlResult<()> {
+        match out.len() > self.last_byte {
+            true => Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the result is too large")),
+            false => Ok(()),
+        }
     }
 
     /// The outputs that no client gets, since they are for a [sliding](crate::sliding) read to finish the row with.
@@ -222,6 +244,13 @@ impl<'a> Writer<'a> {
         out.put_u32((out.len() - start) as u32);
         Ok(())
     }
+}
+
+/// Fills in the length of the row that begins at `start`.
+#[inline]
+pub fn end_row(start: usize, out: &mut BytesMut) {
+    let length = (out.len() - start - 1) as u32;
+    out[start + 1..start + 5].copy_from_slice(&length.to_be_bytes());
 }
 
 enum Picked<'f, 'v> {

@@ -28,9 +28,7 @@ impl Request<'_> {
     pub(crate) fn earliest(&self, cluster: &Cluster) -> Epoch {
         match self.at {
             At::Exactly(epoch) => epoch,
-            At::Latest(epoch) | At::Earliest(epoch) => {
-                epoch.max(cluster.floor()).max(self.cache.published)
-            }
+            At::Latest(epoch) => epoch.max(cluster.floor()).max(self.cache.published),
         }
     }
 }
@@ -38,11 +36,9 @@ impl Request<'_> {
 /// The epochs at which a read may be answered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum At {
-    /// The newest answer that the answering node has, for a session at this epoch. A write is
-    /// acknowledged once every healthy node has it, so this shows other clients' writes too.
+    /// The first answer that is known from this epoch on, which is the later of its session's and its
+    /// [bound](Cluster::bound). That is nearly always the answer at just that epoch.
     Latest(Epoch),
-    /// The first answer that is known from this epoch on.
-    Earliest(Epoch),
     /// A transaction's snapshot.
     Exactly(Epoch),
 }

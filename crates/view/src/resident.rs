@@ -11,11 +11,10 @@ use arc_swap::ArcSwapOption;
 use bytes::BytesMut;
 use rustc_hash::FxBuildHasher;
 use tributary_epoch::Epoch;
-use tributary_schema::KeyHash;
+use tributary_schema::{Cache, KeyHash};
 use tributary_value::{SqlError, SqlResult, row};
 
 use crate::cells::{Cells, Content};
-use crate::costs::{Price, Reassembly};
 use crate::dataflow::Page;
 use crate::history::History;
 use crate::key::Key;
@@ -23,7 +22,7 @@ use crate::parking::{Parking, Quarter};
 use crate::policy::{Popularity, Tick};
 use crate::published::CacheHandle;
 use crate::render::{Overrides, render};
-use crate::request::{At, Formats, Request, Served};
+use crate::request::{Formats, Request, Served};
 
 /// A result that is read this often keeps its reply, ready to copy.
 pub const HOT: u8 = 24;
@@ -34,23 +33,31 @@ pub struct Resident {
     pub reads: Popularity,
     pub history: History<Shown>,
     pub parking: Parking,
-    pub reassembly: Reassembly,
+    /// Whether a page will not do for it, however busy the node is.
+    pub is_needed: AtomicBool,
     /// Whether its fill was.
     pub is_costly: bool,
 }
 
+/// Only under a filter that names it, which may pick one cache. `tributary bench overload` reads these.
+pub fn log_residency(cache: &Cache, args: &[u8], what: &str) {
+    let span = tracing::trace_span!(target: "residency", "key", cache = cache.name.as_str());
+    span.in_scope(|| {
+        tracing::trace!(target: "residency", args = ?row::decode(args).unwrap_or_default(), "{what}");
+    });
+}
+
 impl Resident {
-    /// Only under a filter that names it, which may pick one cache. `tributary bench overload` reads these.
     fn log(&self, what: &str) {
-        let cache = self.cache.definition.name.as_str();
-        let span = tracing::trace_span!(target: "residency", "key", cache);
-        span.in_scope(|| {
-            tracing::trace!(target: "residency", args = ?row::decode(&self.key.args).unwrap_or_default(), "{what}");
-        });
+        log_residency(&self.cache.definition, &self.key.args, what);
     }
 
-    pub fn price_of_reassembly(&self) -> Price {
-        self.reassembly.get().unwrap_or(self.cache.fill_cost.direct())
+    pub fn is_needed(&self) -> bool {
+        self.is_needed.load(Relaxed)
+    }
+
+    pub fn set_needed(&self) {
+        self.is_needed.store(true, Relaxed);
     }
 
     fn is_of(&self, key: &Key) -> bool {
@@ -122,13 +129,6 @@ impl Shown {
 fn may_be_overtaken() {
     #[cfg(test)]
     crate::maintain::races::overtake();
-}
-
-impl Request<'_> {
-    /// The earliest epoch of an answer that was, or will be, computed for another request.
-    pub(crate) fn earliest_shared(&self, floor: Epoch, residents: &Residents) -> Epoch {
-        if let At::Latest(_) = self.at { floor.max(residents.done()) } else { floor }
-    }
 }
 
 pub struct Residents {
@@ -260,20 +260,29 @@ impl Residents {
         floor: Epoch,
         out: &mut BytesMut,
     ) -> Option<Served> {
+        self.read_if(|_| true, (request, key), floor, out)
+    }
+
+    /// The same, if the result `suits`.
+    pub fn read_if(
+        &self,
+        suits: impl Fn(&Resident) -> bool,
+        (request, key): (&Request, &Key),
+        floor: Epoch,
+        out: &mut BytesMut,
+    ) -> Option<Served> {
         let done = self.done();
         may_be_overtaken();
         let table = self.table.pin();
         let resident = table.get(&key.hash).filter(|_| floor <= done)?;
-        if resident.key != *key || resident.parking.is_parked() {
+        if resident.key != *key || resident.parking.is_parked() || !suits(resident) {
             return None;
         }
         may_be_overtaken();
         self.note_read(resident);
-        let reads = resident.reads.record(self.now());
-        request.cache.wagers.count(reads);
-        let is_hot = reads >= HOT;
+        let is_hot = resident.reads.record(self.now()) >= HOT;
         let start = out.len();
-        let mut at = if let At::Latest(_) = request.at { done } else { floor };
+        let mut at = floor;
         loop {
             // Maintenance overtook this read, and may be in the middle of a step. The version is
             // taken only afterwards, since one taken earlier may lack what unparking applied.
@@ -352,11 +361,7 @@ impl Residents {
         }
         let start = out.len();
         render(request, &shown.page, &overrides, out)?;
-        let is_worth_keeping = is_hot && current.is_none();
-        if is_worth_keeping
-            && self.cells.are_unchanged_since(slots, at)
-            && self.charge(&out[start..])
-        {
+        if is_hot && current.is_none() && self.charge(&out[start..]) {
             let (formats, bytes, charged_to) =
                 (request.formats, out[start..].into(), self.reply_bytes.clone());
             shown.reply.store(Some(Arc::new(Reply {

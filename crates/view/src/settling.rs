@@ -26,12 +26,10 @@ pub fn since(keeping: &Keeping, cache: &Published, reads: &Reads, epoch: Epoch) 
     }
     let touches = reads.keys.iter().map(|(source, hash)| cluster.last_touch(*source, *hash));
     let changed = touches.fold(cache.published, Epoch::max);
-    // The frames after a source was dropped are silent about it. The schema is at least as new as the newest.
-    let schema = cluster.schema();
-    if !cache.definition.sources.iter().all(|it| schema.sources.contains_key(it)) {
-        return epoch;
+    match keeping.has_sources_of(cache) {
+        true => changed.max(cluster.schema().epoch).min(epoch),
+        false => epoch,
     }
-    changed.max(schema.epoch).min(epoch)
 }
 
 impl Views {

@@ -10,11 +10,9 @@ use crate::request::Served;
 /// Where a read's rows came from, from the cheapest to the dearest. Of a read's several keys, the dearest counts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Way {
-    /// A result that is resident on this node.
+    /// A page or a circuit on this node.
     #[default]
     Hit,
-    /// The reply of an earlier fill.
-    Repeated,
     /// A fill of what this node has at hand.
     Filled,
     /// A fill that waited for source keys from other nodes.
@@ -25,7 +23,7 @@ pub enum Way {
 
 impl Way {
     /// In the order of the variants.
-    pub const LABELS: [&str; 5] = ["hit", "repeated", "filled", "fetched", "forwarded"];
+    pub const LABELS: [&str; 4] = ["hit", "filled", "fetched", "forwarded"];
 }
 
 /// A read's answer.

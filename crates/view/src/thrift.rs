@@ -2,8 +2,8 @@
 //!
 //! Building a circuit and letting it in costs several direct fills, and for a cheap plan so does a step. A node that
 //! would spend over a tenth of its time so becomes *thrifty* with the caches that ask most of it. Their keys get
-//! [memos](crate::memos), and only hot or costly ones become resident. A write parks their cheap results, whose readers
-//! then *reassemble* them with a direct fill. The circuit is still there for when that fails.
+//! [pages](crate::page), and a circuit only if running their programs again proves dearer. The circuits that they had
+//! before take no more steps, and their next readers *reassemble* them as pages.
 //!
 //! The accounts are charged what the other way would have cost, so thrift ends only when the load does.
 //!

@@ -22,11 +22,11 @@ const QUERIES: [&str; 2] = [
     "SELECT id, score FROM threads WHERE author = $1 ORDER BY score DESC, id LIMIT 3",
 ];
 
-/// Each shard is on one node, the nodes are thrifty, and no result or memo fits in their memory.
+/// Each shard is on one node, the nodes are thrifty, and no circuit or page fits in their memory.
 async fn stage(memory: usize, bug: Option<Bug>) -> Stage {
     let mut layout = Layout { nodes: 4, bug, ..Layout::default() };
     let config = &mut layout.config;
-    (config.cache_memory, config.lookup_memory) = (4 << 10, memory);
+    (config.cache_memory, config.lookup_memory) = (1 << 10, memory);
     (config.survey_every, config.thresholds.keeping_burst) = (100 * MS, Duration::ZERO);
     let stage = Stage::spread_out_from(layout).await;
     let rows = "INSERT INTO users VALUES (1, 'ann'), (2, 'bo');

@@ -1,4 +1,4 @@
-//! Open bugs, in which a key that has been read is not answered from memory. Each test first does without its trigger.
+//! Keys that have been read, and are to be answered from memory. One that should panic is an open bug. Each test first does without its trigger.
 
 use std::time::Duration;
 
@@ -18,7 +18,6 @@ async fn read_often(stage: &Stage, sql: &str, times: usize) {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a busy node refuses")]
 async fn a_cheap_key_that_a_busy_node_has_read_is_served_beside_a_lost_shard() {
     let refusals = async |is_busy| {
         let mut layout = Layout { replicas: 1, shards: 3, ..Layout::default() };

@@ -61,9 +61,11 @@ fn thrift_changes_no_answer_unless_stamps_are_missed() {
         run_all(first..first + 9, None, threads, |it| failures.extend(it.failure()));
     }
     assert!(failures.is_empty(), "{}", failures.join("\n"));
-    let verdict = |seed| run(seed, Some(Bug::StampsMissed)).verdict;
-    let is_caught = |seed| verdict(seed).is_err_and(|why| why.contains("a wrong answer"));
-    assert!((500_000_000..500_000_009).any(is_caught));
+    for bug in [Bug::StampsMissed, Bug::PatchMissed] {
+        let is_caught =
+            |seed| run(seed, Some(bug)).verdict.is_err_and(|it| it.contains("a wrong answer"));
+        assert!((500_000_000..500_000_009).any(is_caught), "{bug} goes unnoticed");
+    }
 }
 
 #[test]

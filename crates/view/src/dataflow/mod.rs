@@ -33,7 +33,7 @@ pub mod scan;
 pub mod shared;
 mod sorted;
 #[cfg(test)]
-mod tests;
+pub mod tests;
 mod top;
 mod trials;
 

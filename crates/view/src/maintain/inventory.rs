@@ -141,16 +141,6 @@ impl Held {
         self.resident.cache.fill_cost.price_of(self.saving)
     }
 
-    /// What it saves for each byte, beside a memo that would save as much until the next change.
-    pub fn worth_beside_memos(&self, now: Tick, is_thrifty: bool) -> f32 {
-        let cost = &self.resident.cache.fill_cost;
-        let price = match is_thrifty && cost.is_at_hand() {
-            true => cost.savings().1,
-            false => self.price_without(),
-        };
-        price.worth(self.resident.reads.get(now), with_watches(self.size, self.slots))
-    }
-
     /// Whether it is read often enough to take steps that no reader has asked for.
     pub fn is_in_use(&self) -> bool {
         let Resident { reads, parking, cache, .. } = &*self.resident;
@@ -237,10 +227,6 @@ fn weight_of(rows: usize) -> f32 {
 /// With a seventh more for the holes that eviction leaves in the allocator's pages.
 fn with_holes(bytes: usize) -> usize {
     bytes + bytes / 7
-}
-
-fn with_watches(size: usize, slots: u32) -> usize {
-    size + slots as usize * WATCH_SIZE
 }
 
 /// Each of some sorted keys, once.
@@ -451,7 +437,7 @@ impl Inventory {
 
     /// Routes changes to a candidate. Readers do not see it until it is inserted in the table, which
     /// must wait for the end of `step`.
-    pub fn add(&mut self, candidate: Candidate, reads: u8, step: Step) -> Slot {
+    pub fn add(&mut self, candidate: Candidate, reads: u8, step: Step, is_needed: bool) -> Slot {
         let Candidate { cache, key, state, keys, page, saving, epoch, .. } = candidate;
         let size = size_of_result(&key, &state, keys.len(), &page);
         let slot = self.results.vacant();
@@ -477,7 +463,7 @@ impl Inventory {
                 reads,
                 history,
                 parking,
-                reassembly: Default::default(),
+                is_needed: is_needed.into(),
                 is_costly: saving.is_costly(),
             }),
             state: Some(state),

@@ -27,7 +27,6 @@ mod step;
 mod tables;
 mod tidy;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -49,7 +48,7 @@ use self::schedule::Elsewhere;
 use self::step::{Arrival, Arrivals};
 use self::tables::Slot;
 use self::tidy::Chores;
-use crate::caches::Caches;
+use crate::caches::{Caches, was_dropped};
 use crate::cells::CellId;
 use crate::config::{Config, Thresholds};
 use crate::history::Step;
@@ -97,8 +96,6 @@ pub struct Maintainer {
     schema: Arc<Schema>,
     elsewhere: Elsewhere,
     credit: Credit,
-    /// The reads and the hashes of parked results that are in demand, and wait for a step to have time.
-    leftovers: BTreeSet<(u8, u64)>,
     refiller: Arc<Refiller>,
     chores: Chores,
     rounds: Rounds,
@@ -134,7 +131,6 @@ impl Maintainer {
             schema: cluster.schema().clone(),
             elsewhere: Elsewhere::new(host),
             credit: Credit::default(),
-            leftovers: BTreeSet::new(),
             refiller: Arc::new(refiller),
             chores: Chores::default(),
             rounds: Rounds::default(),
@@ -215,6 +211,7 @@ impl Maintainer {
         let (cluster, residents) = (&keeping.cluster, &keeping.residents);
         // The epoch is read first, so that the schema is at least as new.
         let step = Step { start: residents.done(), end: cluster.newest() };
+        keeping.stamp_frames(step.end);
         self.follow_schema();
         let has_left_offers = candidates.len() == MOST_NEWCOMERS || self.chores.is_over_budget();
         let oldest = Epoch(step.start.0.saturating_sub(MOST_EPOCHS_BEHIND));
@@ -226,19 +223,13 @@ impl Maintainer {
         let frames = self.frames_of_step(step, oldest, &mut candidates, &mut late);
         let flights: Vec<_> =
             candidates.iter_mut().map(|candidate| candidate.flight.take()).collect();
-        let mut wanted = std::mem::take(&mut *keeping.inbox.wanted.lock());
-        if step.end > step.start {
-            wanted.extend(self.next_helping());
-        }
+        let wanted = std::mem::take(&mut *keeping.inbox.wanted.lock());
         let mut arrivals = Arrivals { wanted, ..Arrivals::default() };
         let mut announced = Vec::new();
         let has_lost_changes = match frames {
             Ok(frames) => {
                 let news = &frames[frames.partition_point(|it| it.epoch <= step.start)..];
                 announced = evictions(news);
-                if !(keeping.host.has_bug(Bug::StampsMissed) && step.end.0.is_multiple_of(2)) {
-                    keeping.memos.hear(news);
-                }
                 late.into_iter().for_each(|outcome| self.take_back(outcome, step, &mut arrivals));
                 candidates
                     .into_iter()
@@ -250,7 +241,6 @@ impl Maintainer {
                 tracing::warn!("fell behind the retained epochs, so every view starts again");
                 self.lose_sources(|_| true);
                 self.evict_caches(|_| true);
-                keeping.memos.forget_before(step.end);
                 true
             }
         };
@@ -367,7 +357,9 @@ impl Maintainer {
         let epoch = if is_unrolled { step.end } else { candidate.epoch };
         let reads = self.keeping.policy.estimate(candidate.key.hash);
         arrivals.listen_since(epoch, step, candidate.keys.iter().chain(&candidate.page.slots));
-        let slot = self.inventory.add(Candidate { epoch, ..candidate }, reads, step);
+        // A node that has no time for a cache's circuits builds only those that it needs.
+        let is_needed = self.keeping.prefers_pages(&candidate.cache);
+        let slot = self.inventory.add(Candidate { epoch, ..candidate }, reads, step, is_needed);
         arrivals.results.insert(slot, Arrival { exact_at: epoch, unheard: None });
     }
 
@@ -378,7 +370,7 @@ impl Maintainer {
             self.evict_caches(|cache| !schema.catalog.caches.contains_key(&cache.id));
             self.lose_sources(|source| !schema.catalog.sources.contains_key(&source));
             self.inventory.forget_before(self.keeping.residents.done());
-            self.keeping.memos.forget_before(Epoch(schema.catalog.since));
+            self.evict_pages(|id| was_dropped(id, &schema.catalog));
             self.caches.forget_dropped(&schema.catalog);
         }
         self.schema = schema;
@@ -386,11 +378,11 @@ impl Maintainer {
 
     fn obey(&mut self, Eviction { cache, hashes }: Eviction) {
         let Some(hashes) = hashes else {
-            self.keeping.memos.forget_before(self.keeping.residents.done());
+            self.evict_pages(|id| id == cache);
             return self.evict_caches(|it| it.id == cache);
         };
         for hash in hashes {
-            self.keeping.memos.remove(hash);
+            self.keeping.pages.remove(hash);
             self.inventory.slot_of(hash).into_iter().for_each(|slot| self.evict(slot));
         }
     }
@@ -410,6 +402,13 @@ impl Maintainer {
     fn evict_caches(&mut self, is_doomed: impl Fn(&Cache) -> bool) {
         self.drop_aside(self.keeping.subplans.remove(&is_doomed));
         self.evictions.add(self.inventory.kill(is_doomed) as u64);
+    }
+
+    fn evict_pages(&self, is_doomed: impl Fn(CacheId) -> bool) {
+        for cache in self.caches.handles().iter().filter(|it| is_doomed(it.definition.id)) {
+            let pages = cache.plans().map(|it| self.keeping.pages.clear(&it.shelves));
+            self.evictions.add(pages.sum::<usize>() as u64);
+        }
     }
 
     /// For what may take long to free.

@@ -108,7 +108,7 @@ impl Writer {
             saving: Saving::of_hop(0),
             flight: None,
         };
-        let slot = self.inventory.add(candidate, 0, Step { start: epoch, end: epoch });
+        let slot = self.inventory.add(candidate, 0, Step { start: epoch, end: epoch }, false);
         self.residents.insert(self.inventory.results()[slot].resident.clone());
         self.slot = slot;
     }
@@ -154,15 +154,10 @@ impl Writer {
 }
 
 /// Checks one read, and returns its epoch if it was a hit.
-fn read(
-    cache: &CacheHandle,
-    residents: &Residents,
-    at: fn(Epoch) -> At,
-    floor: Epoch,
-) -> Option<Epoch> {
+fn read(cache: &CacheHandle, residents: &Residents, floor: Epoch) -> Option<Epoch> {
     let (key, formats) = (Key::new(cache, &ARGS), Formats::of([true, true]).unwrap());
     let (request, mut out) =
-        (Request { cache, args: &ARGS, formats, at: at(floor) }, BytesMut::new());
+        (Request { cache, args: &ARGS, formats, at: At::Latest(floor) }, BytesMut::new());
     let served = residents.read(&request, &key, floor, &mut out)?;
     let shown = [11, 23].map(|at| u64::from_be_bytes(out[at..at + 8].try_into().unwrap()));
     assert_eq!(shown, [(served.epoch.0 - 1) | 1; 2], "at {:?}", served.epoch);
@@ -172,12 +167,12 @@ fn read(
 
 /// The writer starts only once every reader has had a hit, so no outcome depends on who gets a core.
 fn read_until(is_over: &AtomicBool, start: &Barrier, cache: &CacheHandle, residents: &Residents) {
-    let first = read(cache, residents, At::Earliest, Epoch(1));
+    let first = read(cache, residents, Epoch(1));
     start.wait();
     let (mut floor, mut hits) = (first.expect("nothing has been written yet"), 1_u64);
     while !is_over.load(Relaxed) {
-        let at = if hits % 4 == 0 { At::Earliest } else { At::Latest };
-        let Some(epoch) = read(cache, residents, at, floor) else { continue };
+        let at = if hits % 4 == 0 { floor } else { residents.done() };
+        let Some(epoch) = read(cache, residents, at) else { continue };
         (floor, hits) = (epoch, hits + 1);
     }
 }
@@ -208,7 +203,7 @@ fn a_hit_is_exact_at_its_label_wherever_maintenance_overtakes_it() {
             (0..start).for_each(|_| writer.go_on());
             let residents = writer.residents.clone();
             OVERTAKER.set(Some((writer, moves)));
-            hits += u32::from(read(&cache, &residents, At::Latest, Epoch(1)).is_some());
+            hits += u32::from(read(&cache, &residents, residents.done()).is_some());
         }
     }
     OVERTAKER.set(None);

@@ -5,8 +5,7 @@
 //! too, as far as its [credit](super::credit) goes. The rest are *parked*. A costly one of those that a reader
 //! wants is caught up in the background, where it delays only that reader. So are all, when there is [time to spare](super::rounds).
 //!
-//! No step has to wait for a result that its readers can [reassemble](Keeping::reassembles). So when one write
-//! changes hundreds of those, each step takes only a *helping* of them, and neither writes nor hits queue behind the rest.
+//! No step has to wait for a result that its readers can [reassemble](Keeping::reassembles).
 //!
 //! Invariant: a result that leaves a step without its changes, for whatever reason, is parked.
 
@@ -26,7 +25,7 @@ use tributary_value::SqlState;
 use super::Maintainer;
 use super::changes::{Backlog, Upqueries, Weight};
 use super::inventory::Held;
-use super::job::{AROUND_A_JOB, Job, JobResult, Turns, Update, run_all};
+use super::job::{Job, JobResult, Turns, Update, run_all};
 use super::step::{Arrival, Arrivals, Work, Works};
 use super::tables::Slot;
 use crate::config::Thresholds;
@@ -43,8 +42,6 @@ const USUAL_PRICE: Price = Price(20.0);
 const PATIENCE: Duration = Duration::from_millis(20);
 /// So does what waits this long for another node. Among many nodes, one is always doing that.
 const CALL_PATIENCE: Duration = Duration::from_millis(2);
-/// What a step spends on results that could be reassembled, for each thread.
-const HELPING: Duration = Duration::from_micros(150);
 /// Less work than this is not worth waking another thread for.
 const LEAST_SHARE: Price = Price(200.0);
 /// A reader waits for a job in the background as long as this many fills would take, within limits.
@@ -150,8 +147,6 @@ enum When {
     /// Now, however long that takes, since it is in demand.
     OnCredit,
     InBackground,
-    /// In the helping of a later step.
-    Soon,
     OnceWanted,
     /// It is [stale](super::stale), so its changes are of no use.
     Afresh,
@@ -187,11 +182,6 @@ impl Maintainer {
                     self.inventory.park(slot, work.start);
                 }
                 When::OnceWanted => self.inventory.park(slot, work.start),
-                When::Soon => {
-                    let Resident { reads, key, .. } = &*self.inventory.results()[slot].resident;
-                    self.leftovers.insert((reads.get(self.keeping.residents.now()), key.hash));
-                    self.inventory.park(slot, work.start);
-                }
                 When::Now | When::Perhaps | When::OnCredit | When::InBackground => {
                     self.start(slot, (work, when), (end, upqueries), arrivals, &mut awaited);
                 }
@@ -213,7 +203,7 @@ impl Maintainer {
             |slot| self.is_owed_a_step(&results[slot]) && !arrivals.results.contains_key(&slot);
         let is_open = |(slot, when): &&mut (Slot, When)| match when {
             When::Now | When::Never => false,
-            When::Perhaps | When::Soon => true,
+            When::Perhaps => true,
             _ => is_owed(*slot),
         };
         let (mut open, now) =
@@ -222,14 +212,9 @@ impl Maintainer {
             std::cmp::Reverse(results[*slot].resident.reads.get(now))
         });
         let (mut eager, mut spent) = (self.config.eager_results * threads, Duration::ZERO);
-        let (credit, mut helping) = (self.credit.left(Instant::now()), Duration::ZERO);
+        let credit = self.credit.left(Instant::now());
         for (slot, when) in open {
-            if *when == When::Soon {
-                if helping < HELPING {
-                    *when = When::Now;
-                    helping += self.share_of_helping(&results[*slot]);
-                }
-            } else if *when == When::Perhaps && eager > 0 {
+            if *when == When::Perhaps && eager > 0 {
                 eager -= 1;
             } else if let Some(time) = self.time_for(&results[*slot])
                 && is_owed(*slot)
@@ -241,25 +226,6 @@ impl Maintainer {
             }
         }
         (plan, spent)
-    }
-
-    /// The hashes of the next helping of results that earlier steps have left, the most read first.
-    pub(super) fn next_helping(&mut self) -> Vec<u64> {
-        let (mut hashes, mut time) = (Vec::new(), Duration::ZERO);
-        while time < HELPING
-            && let Some((_, hash)) = self.leftovers.pop_last()
-        {
-            let held = self.inventory.slot_of(hash).map(|slot| &self.inventory.results()[slot]);
-            if let Some(held) = held.filter(|it| it.resident.parking.is_parked()) {
-                time += self.share_of_helping(held);
-                hashes.push(hash);
-            }
-        }
-        hashes
-    }
-
-    fn share_of_helping(&self, held: &Held) -> Duration {
-        self.time_for(held).unwrap_or_default() + AROUND_A_JOB.time()
     }
 
     /// Whether a result's readers must go on getting its old version until it has taken its changes.
@@ -360,18 +326,17 @@ impl Maintainer {
             return if put_off > 2 * most_put_off { When::Never } else { When::OnceWanted };
         };
         let price = held.price_of(state, rows);
-        let is_cheap = || {
-            price <= self.most_awaited() && !self.keeping.would_rather_reassemble(&held.resident)
-        };
         let is_in_demand = || held.resident.parking.is_in_demand(self.keeping.residents.quarter());
-        let reassembles = || self.keeping.reassembles(&held.resident);
         match put_off {
             _ if held.resident.parking.is_spoiled() => When::Never,
             _ if held.stale_since.is_some() => When::Afresh,
             0 if !held.resident.parking.has_signal() && !work.has_crowd_news => When::Now,
             _ if work.is_wanted => When::Now,
-            _ if reassembles() && is_cheap() && is_in_demand() => When::Soon,
-            _ if !reassembles() && is_cheap() && held.is_in_use() => When::Perhaps,
+            _ if self.keeping.reassembles(&held.resident) => match put_off <= few_put_off {
+                true => When::OnceWanted,
+                false => When::Never,
+            },
+            _ if price <= self.most_awaited() && held.is_in_use() => When::Perhaps,
             _ if work.has_turn => When::InBackground,
             _ if put_off <= few_put_off => When::OnceWanted,
             _ if is_in_demand() => When::InBackground,
@@ -506,7 +471,6 @@ impl Maintainer {
             price.time(),
             self.keeping.residents.quarter(),
         );
-        resident.reassembly.fade();
         if let Err(error) = &update
             && error.state == SqlState::INTERNAL_ERROR
         {

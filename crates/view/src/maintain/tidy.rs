@@ -9,7 +9,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::Maintainer;
-use super::inventory::Inventory;
+use super::inventory::{Held, Inventory};
 use super::tables::Slot;
 use crate::keeping::Keeping;
 use crate::parking::Quarter;
@@ -34,9 +34,10 @@ const COUNTERS_TO_A_FREEING: usize = 4096;
 /// A result counts as one more freeing for each so many bytes.
 const BYTES_TO_A_FREEING: usize = 4096;
 
-/// Resident results cede their room to memos in parts of this share of the budget: one always, and at most so many more.
-const CEDED_SHARE: usize = 32;
-const MOST_CEDED: usize = 24;
+/// A circuit's score is reckoned from fills with state, which cost about so many times what its program does.
+const SPARE_CIRCUIT: f32 = 16.0;
+/// Circuits always leave this share of the budget to pages.
+const PAGES_SHARE: usize = 32;
 
 /// Work that has been begun.
 #[derive(Default)]
@@ -52,8 +53,6 @@ pub struct Chores {
     victims_left: usize,
     /// The bytes up to which it need not, if those are over the budget.
     tolerated: usize,
-    /// How many parts of the budget the memos have earned.
-    ceded: usize,
     /// Some chores are done once in each.
     quarter: u32,
 }
@@ -105,7 +104,7 @@ impl Maintainer {
         let Chores { search, halving, halving_sketch, over_budget, .. } = &self.chores;
         [search.next, halving.next, *halving_sketch].iter().any(Option::is_some)
             || over_budget.is_some()
-            || self.keeping.memos.is_overfull()
+            || self.keeping.pages.is_overfull()
             || self.inventory.has_leftovers()
             || self.may_go_round()
     }
@@ -118,43 +117,40 @@ impl Maintainer {
         self.age(slice);
         let Quarter(now) = self.keeping.residents.quarter();
         if std::mem::replace(&mut self.chores.quarter, now) != now {
-            self.cede_room();
             self.begin_round_if_due();
             let is_read = |hash| self.inventory.routes.is_read(hash);
             self.drop_aside(self.keeping.subplans.remove_unused(is_read));
         }
+        self.cede_room();
         self.make_room();
         self.chores.victims_left = VICTIMS_TO_A_STEP;
         self.tolerate_excess();
         self.go_round(slice * VISITS_TO_A_FREEING);
     }
 
-    /// Memos have all the room that is free. They get more while the worst of them is worth more than the
-    /// worst resident result. Not under overload, when each result that went would add its readers to the flood.
+    /// Pages have all the room that is free. On a busy node they get that of any circuit that saves less than they do.
+    /// Not under overload, when each result that went would add its readers to the flood.
     fn cede_room(&mut self) {
-        let keeping = self.keeping.clone();
-        let (Keeping { residents, memos, policy, thrift, .. }, now) =
-            (&*keeping, keeping.residents.quarter());
-        let is_wanted = thrift.applies_to_any(now) && !keeping.shards.admission().is_overloaded();
-        let wins = |_: &usize| {
-            let least = memos.least_worth(policy, || draw(&mut self.random));
-            let worst = self.sample_worst().map(|(it, _)| &self.inventory.results()[it]);
-            worst.is_some_and(|it| {
-                least
-                    > it.worth_beside_memos(
-                        residents.now(),
-                        keeping.is_thrifty_with(&it.resident.cache),
-                    )
-            })
-        };
-        let wins = (0..SAMPLE).take_while(|_| is_wanted).filter(wins).count();
-        let parts = &mut self.chores.ceded;
-        // A scan of cold keys fills them too, some with counts that are accidents of the sketch.
-        if memos.have_answered() && memos.is_full() && wins > SAMPLE / 2 {
-            *parts = MOST_CEDED.min(*parts + 1);
-        } else if !is_wanted || memos.is_full() && wins == 0 && now.0.is_multiple_of(4) {
-            *parts = parts.saturating_sub(1);
+        for _ in 0..EVICTIONS_AT_ONCE {
+            let least = self.least_of_pages();
+            let is_overloaded = self.keeping.shards.admission().is_overloaded();
+            let Some(least) = least.filter(|_| !is_overloaded) else { return };
+            let Some((victim, _)) = self.sample_worst().filter(|it| it.1 < least) else { return };
+            self.evict(victim);
         }
+    }
+
+    /// The score of their next victim, if they want more room and the node is busy.
+    fn least_of_pages(&mut self) -> Option<f32> {
+        let Keeping { residents, pages, thrift, .. } = &*self.keeping;
+        let is_wanted = pages.is_full() && thrift.applies_to_any(residents.quarter());
+        is_wanted.then(|| pages.least_score(residents.now(), || draw(&mut self.random)))?
+    }
+
+    /// A circuit that a page could stand in for saves only what that would not.
+    fn score(&self, held: &Held) -> f32 {
+        let score = held.score(self.keeping.residents.now());
+        if self.keeping.reassembles(&held.resident) { score / SPARE_CIRCUIT } else { score }
     }
 
     fn sweep(&mut self, slice: usize) {
@@ -187,6 +183,7 @@ impl Maintainer {
         let (chores, mut now) = (&mut self.chores, residents.now());
         if policy.age(&mut now) {
             chores.halving.start();
+            self.keeping.pages.age();
             chores.halving_sketch.get_or_insert(0);
         }
         residents.set_now(now);
@@ -203,7 +200,7 @@ impl Maintainer {
         }
     }
 
-    /// All but replies and memos.
+    /// All but replies and pages.
     fn held(&self) -> usize {
         let Keeping { policy, residents, subplans, .. } = &*self.keeping;
         let fixed = policy.fixed_size() + residents.cells.fixed_size();
@@ -216,7 +213,7 @@ impl Maintainer {
 
     /// Leaves any present excess to slices. Newcomers were in memory before they came, so there is no hurry.
     pub(super) fn tolerate_excess(&mut self) {
-        self.chores.tolerated = self.used() + self.keeping.memos.bytes();
+        self.chores.tolerated = self.used() + self.keeping.pages.bytes();
     }
 
     /// Makes room for the changes that a step keeps for so many `results`.
@@ -231,7 +228,7 @@ impl Maintainer {
     /// excess that slices are at work on is left to those, but does not grow.
     pub(super) fn reserve(&mut self, more: usize) -> bool {
         let room = self.budget_beside_stamps().max(self.chores.tolerated).saturating_sub(more);
-        if self.used() + self.keeping.memos.bytes() <= room {
+        if self.used() + self.keeping.pages.bytes() <= room {
             return true;
         }
         self.keeping.residents.allow_replies(0);
@@ -242,41 +239,45 @@ impl Maintainer {
             self.chores.victims_left -= 1;
         }
         let Some(left) = room.checked_sub(self.used()) else { return false };
-        let Keeping { memos, policy, .. } = &*self.keeping;
+        let Keeping { pages, policy, residents, .. } = &*self.keeping;
         let most = self.chores.victims_left * VISITS_TO_A_FREEING;
-        memos.fit(left.min(memos.bytes()), most, policy, || draw(&mut self.random));
+        pages.fit(left.min(pages.bytes()), most, (policy, residents.now()), || {
+            draw(&mut self.random)
+        });
         true
     }
 
     fn budget_beside_stamps(&self) -> usize {
-        self.config.budget.saturating_sub(self.keeping.memos.fixed_size())
+        self.config.budget.saturating_sub(self.keeping.pages.fixed_size())
     }
 
     fn make_room(&mut self) {
         let keeping = self.keeping.clone();
         let (residents, policy, budget) = (&keeping.residents, &keeping.policy, self.config.budget);
         // What is left over is for the replies that readers keep before the next step.
-        let stamps = keeping.memos.fixed_size();
+        let stamps = keeping.pages.fixed_size();
         let shared = budget.saturating_sub(stamps.max(budget / 64));
-        let limit = shared.saturating_sub((1 + self.chores.ceded) * (budget / CEDED_SHARE));
-        // A post that reaches many feeds doubles them until it is settled. Letting their readers see
-        // it a little early is cheaper than evicting for that moment.
-        if self.used() > limit && self.inventory.superseded_bytes() > budget / 64 {
+        let limit = shared.saturating_sub(budget / PAGES_SHARE);
+        // A post that reaches many feeds doubles them until it is settled. Having their readers
+        // fill them is cheaper than evicting so many for that moment.
+        if self.used() > limit && self.inventory.superseded_bytes() > budget / 8 {
             self.inventory.forget_before(residents.done());
         }
         self.evict_down_to(limit);
         // The bar moves towards the worst result. There is none to beat while there is room.
-        if self.used() < limit - limit / 32 {
-            policy.clear_bar();
-        } else if let Some((_, score)) = self.sample_worst() {
-            policy.move_bar(score, 0.05);
+        let is_full = self.used() >= limit - limit / 32;
+        let of_circuits = is_full.then(|| self.sample_worst()).flatten().map(|it| it.1);
+        match self.least_of_pages().into_iter().chain(of_circuits).reduce(f32::min) {
+            Some(score) => policy.move_bar(score, 0.05),
+            None if !is_full => policy.clear_bar(),
+            None => {}
         }
         let (room, most) = (
             shared.saturating_sub(self.used() + stamps),
             EVICTIONS_OVER_BUDGET * VISITS_TO_A_FREEING,
         );
-        keeping.memos.fit(room, most, policy, || draw(&mut self.random));
-        let held = self.held() + stamps + keeping.memos.bytes();
+        keeping.pages.fit(room, most, (policy, residents.now()), || draw(&mut self.random));
+        let held = self.held() + stamps + keeping.pages.bytes();
         residents.allow_replies(budget.saturating_sub(held).min(budget / 4));
         self.bytes.set((held + residents.reply_bytes()) as f64);
     }
@@ -332,10 +333,10 @@ impl Maintainer {
     fn sample_worst(&mut self) -> Option<(Slot, f32)> {
         let results = self.inventory.results();
         let (first, last) = (results.first_from(0)?, results.last()?);
-        let draw = |_| first + draw(&mut self.random) as usize % (last - first + 1);
+        let mut random = self.random.rotate_left(32) ^ draw(&mut self.random);
+        let draw = |_| first + draw(&mut random) as usize % (last - first + 1);
         let drawn = (0..SAMPLE * 8).map(draw).chain([first]);
-        let now = self.keeping.residents.now();
-        let scored = drawn.filter_map(|slot| Some((slot, results.get(slot)?.score(now))));
+        let scored = drawn.filter_map(|slot| Some((slot, self.score(results.get(slot)?))));
         scored.take(SAMPLE).min_by(|a, b| a.1.total_cmp(&b.1))
     }
 }

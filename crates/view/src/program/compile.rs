@@ -120,10 +120,10 @@ pub fn body(plan: &Plan, operator: &Operator, arguments: usize) -> Body {
         true => compiler.operator(operator, &root),
         false => compiler.top(operator, &plan.ranking, &root),
     };
-    compiler.decorate(plan, &mut rows, &root);
+    let kinds = compiler.decorate(plan, &mut rows, &root);
     let fields = compiler.make_all(&rows.columns);
     let Compiler { steps, registers, .. } = compiler;
-    Body { steps, registers: registers as usize, owners: rows.owners, fields }
+    Body { steps, registers: registers as usize, owners: rows.owners, fields, kinds }
 }
 
 fn is_one_row(operator: &Operator) -> bool {
@@ -466,9 +466,9 @@ impl Compiler {
         rows
     }
 
-    /// Rows that agree in what a decoration's key reads share it.
-    fn decorate(&mut self, plan: &Plan, rows: &mut Rows, root: &Instances) {
-        let (mut decorations, mut more) = (Vec::new(), Vec::new());
+    /// Rows that agree in what a decoration's key reads share it. Returns their kinds.
+    fn decorate(&mut self, plan: &Plan, rows: &mut Rows, root: &Instances) -> Vec<Register> {
+        let (mut decorations, mut more, mut all_kinds) = (Vec::new(), Vec::new(), Vec::new());
         for (at, scan) in plan.decorations.iter().enumerate() {
             let read = self.inputs(&scan.key, rows.scope(root)).columns;
             let (firsts, kinds) =
@@ -476,6 +476,7 @@ impl Compiler {
             let scope = Scope { columns: &all_behind(&rows.columns, firsts), ..root.scope() };
             let ((parts, inputs), columns) =
                 (self.parts(&scan.key, scope), self.registers(scan.width()));
+            all_kinds.push(kinds);
             more.extend(all_behind(&all_made(&columns), kinds));
             let (keys, is_required) =
                 (Keys { rows: firsts, parts, inputs }, plan.required().contains(&at));
@@ -483,5 +484,6 @@ impl Compiler {
         }
         self.steps.extend((!decorations.is_empty()).then_some(Step::Decorate(decorations)));
         rows.columns.extend(more);
+        all_kinds
     }
 }

@@ -59,14 +59,31 @@ pub(super) struct Decoded {
 #[derive(Default)]
 pub struct Reads {
     pub keys: Vec<(SourceId, KeyHash)>,
-    /// How many of them come before those of its decorations.
-    pub body: usize,
+    /// For each of the last, which are its decorations': which one asked, for which kind of row, and where its name ends.
+    pub(super) decorated: Vec<[u32; 3]>,
+    pub(super) names: Vec<u8>,
 }
 
 impl Reads {
-    pub(super) fn clear(&mut self) {
-        self.keys.clear();
-        self.body = 0;
+    /// How many keys its decorations read, and how many bytes those have.
+    pub fn size_of_decorations(&self) -> (usize, usize) {
+        (self.decorated.len(), self.names.len())
+    }
+
+    /// The keys that its body read, and those of its decorations, each after its decoration and its kind.
+    pub fn split(
+        &self,
+    ) -> (
+        impl Iterator<Item = KeyHash>,
+        impl ExactSizeIterator<Item = (usize, usize, KeyHash, &[u8])>,
+    ) {
+        let (body, rest) = self.keys.split_at(self.keys.len() - self.decorated.len());
+        let mut start = 0;
+        let decorated = self.decorated.iter().zip(rest).map(move |([by, kind, end], (_, hash))| {
+            let name = std::mem::replace(&mut start, *end as usize)..*end as usize;
+            (*by as usize, *kind as usize, *hash, &self.names[name])
+        });
+        (body.iter().map(|(_, hash)| *hash), decorated)
     }
 }
 
@@ -76,6 +93,8 @@ pub struct Table<'a> {
     pub reads: &'a Reads,
     bytes: &'a [u8],
     columns: SmallVec<[&'a [u32]; 16]>,
+    registers: &'a Registers,
+    body: &'a Body,
 }
 
 impl Index<Register> for Registers {
@@ -204,11 +223,17 @@ impl Machine {
         SPARE.take().unwrap_or_default()
     }
 
+    /// For reading source keys without a program.
+    pub fn haul(&mut self) -> &mut Haul {
+        &mut self.haul
+    }
+
     pub fn put_back(mut self: Box<Self>) {
         let Registers { all, used } = &self.registers;
         let cells: usize = all[..*used].iter().chain([&self.scratch]).map(Vec::capacity).sum();
-        let lists =
-            size_of_val(&self.reads.keys[..]) + self.ranked.capacity() * size_of::<Ranked>();
+        let lists = size_of_val(&self.reads.keys[..])
+            + self.reads.names.capacity()
+            + self.ranked.capacity() * size_of::<Ranked>();
         if self.haul.capacity() + 4 * cells + self.keys.capacity() + lists <= MOST_KEPT {
             self.decoded.row.clear();
             self.decoded.env.clear();
@@ -218,7 +243,9 @@ impl Machine {
     }
 
     pub(super) fn start(&mut self, body: &Body, args: &[Value]) {
-        let Self { haul, registers, decoded, tries, .. } = self;
+        let Self { haul, registers, decoded, tries, reads, .. } = self;
+        reads.decorated.clear();
+        reads.names.clear();
         haul.found.bytes.clear();
         row::write(&mut haul.found.bytes, &Value::Null);
         registers.used = registers.used.max(body.registers);
@@ -231,10 +258,10 @@ impl Machine {
         tries.clear();
     }
 
-    pub(super) fn table(&self, body: &Body) -> Table<'_> {
+    pub(super) fn table<'a>(&'a self, body: &'a Body) -> Table<'a> {
         let columns = body.fields.iter().map(|it| &self.registers[*it][..]).collect();
         let (rows, bytes) = (self.registers[body.owners].len(), &self.haul.found.bytes);
-        Table { rows, reads: &self.reads, bytes, columns }
+        Table { rows, reads: &self.reads, bytes, columns, registers: &self.registers, body }
     }
 }
 
@@ -242,6 +269,15 @@ impl<'a> Table<'a> {
     #[inline]
     pub fn field(&self, row: usize, column: usize) -> Field<'a> {
         field_at(self.bytes, self.columns[column][row])
+    }
+
+    pub fn decorations(&self) -> usize {
+        self.body.kinds.len()
+    }
+
+    /// For each row, a number that it shares only with rows that show the same key of a decoration.
+    pub fn kinds(&self, decoration: usize) -> &'a [u32] {
+        &self.registers[self.body.kinds[decoration]]
     }
 
     /// It has no slots, so it cannot be kept.

@@ -67,7 +67,7 @@ impl Program {
             Some(checked) if starts_checked(plan, args)? => checked,
             _ => &self.unchecked,
         };
-        machine.reads.clear();
+        machine.reads.keys.clear();
         loop {
             let outcome = machine.run(body, args, sources).await;
             match &self.checked {

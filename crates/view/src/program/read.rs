@@ -93,9 +93,7 @@ impl Machine {
         } else {
             self.ask(&scan.source, keys, *groups)?;
         }
-        self.take_loans(&scan.source, sources)?;
-        self.reads.body = self.reads.keys.len();
-        Ok(())
+        self.take_loans(&scan.source, sources)
     }
 
     pub(super) async fn fetch(
@@ -145,11 +143,17 @@ impl Machine {
         sources: &impl Sources,
     ) -> SqlResult<Vec<Unlent<'a>>> {
         let mut unlent = Vec::new();
-        for decoration @ Decoration { scan, keys, columns, is_required } in decorations {
+        for (at, decoration @ Decoration { scan, keys, columns, is_required }) in
+            (0..).zip(decorations)
+        {
             let count = self.registers[keys.rows].len();
             meter::make(count * columns.len() * 8)?;
             self.haul.start(Wanted::OfEach(1));
             self.ask(&scan.source, keys, None)?;
+            for (asker, sought) in self.haul.lacking() {
+                self.reads.names.extend_from_slice(sought.key);
+                self.reads.decorated.push([at, asker.number, self.reads.names.len() as u32]);
+            }
             self.take_loans(&scan.source, sources)?;
             let Self { haul, registers, .. } = self;
             if *is_required && haul.found.entries.len() + haul.lacking().len() < count {

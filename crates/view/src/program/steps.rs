@@ -22,6 +22,8 @@ pub struct Body {
     /// The result's owners, and its fields: those of the plan's body, and then each decoration's.
     pub owners: Register,
     pub fields: Vec<Register>,
+    /// For each decoration, those of its [`Distinct`].
+    pub kinds: Vec<Register>,
 }
 
 pub enum Step {

@@ -1,13 +1,14 @@
-//! Direct fills: answering a miss where a hit would be answered, from what this node has at hand.
+//! The short way: answering from a [page](crate::page), or by running the key's [program](crate::program) on the spot.
 //!
-//! If a key's sources are all in this node's mirrors and replicas, its [program](crate::program) takes
-//! less than asking its owner would, or sharing the fill, or keeping the result. So it is run on the spot and
-//! written straight into the reply. Whenever that cannot be done, the read takes the slow way, which also
-//! reports any error. So does each read that the policy picks to make its key resident, unless the node is
-//! [thrifty](crate::thrift). The reply is kept as a [memo](crate::memos), which may spare the next fill.
+//! If a key's sources are all at hand, in this node's mirrors and replicas, its program takes less than asking its owner
+//! would, or sharing the fill. So it is written straight into the reply, which may be kept as a page. If a few source keys
+//! are elsewhere, a [busy](crate::thrift) node fetches those in one call, and runs the program again.
 //!
-//! Invariant: a direct fill never waits, and takes a bounded number of steps. It appends a whole result that is
-//! exact at one epoch, or nothing.
+//! Whatever cannot be done so takes the general way, which also reports any error of the query's. So does each read that is to
+//! give its key a circuit, unless the node is busy.
+//!
+//! Invariant: a run never waits, and takes a bounded number of steps. It appends a whole result that is exact at one
+//! epoch, or nothing. A key that has a page or a circuit waits for no turn.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,77 +17,58 @@ use bytes::BytesMut;
 use futures::FutureExt;
 use tributary_epoch::Epoch;
 use tributary_host::{Bug, Counter};
-use tributary_schema::{Change, Source, SourceId, Window};
-use tributary_shard::{Haul, KeyRange, Shards, Work, Worth};
-use tributary_value::{Meter, SqlError, SqlResult};
+use tributary_shard::{Work, Worth};
+use tributary_value::{Meter, SqlResult};
 
+use super::at_hand::{AtHand, Fetched};
 use super::filler::Filler;
-use crate::costs::{MOST_DIRECT_STEPS, Price, Took};
-use crate::dataflow::Sources;
+use crate::costs::{MOST_DIRECT_STEPS, Price, Saving, Took};
 use crate::keeping::Keeping;
 use crate::key::Key;
-use crate::memos::{Lack, Made};
+use crate::page::{Doubted, Found, Made, patch};
 use crate::policy::POPULAR;
 use crate::program::{Machine, Table};
 use crate::published::Published;
 use crate::render::render_table;
 use crate::request::{At, Request, Served};
-use crate::resident::Resident;
 use crate::settling::since;
 use crate::tally::{Answer, Way};
 
-/// No lookup may be able to bring more entries than these, since it is counted only afterwards.
-const MOST_LOOKED_UP: usize = 1 << 14;
 /// About what it costs to leave the path of hits and queue for a turn, with the refusals and retries that come of it.
 const A_TURN: Duration = Duration::from_micros(40);
-/// One key in so many serves to learn whether its cache is at hand, and how soon its memos go stale.
-const SAMPLED: u64 = 16;
+/// A program that takes longer costs several hops. If it lacks a source key, it is better run once, by its key's owner.
+const LIGHT_FILL: Duration = Duration::from_micros(200);
+/// A read fetches no more often than this.
+const MOST_FETCHES: usize = 6;
 
 pub struct Direct {
     keeping: Arc<Keeping>,
     /// For a key that has earned a circuit.
     filler: Arc<Filler>,
     fills: Counter,
-    repeats: Counter,
+    patches: Counter,
 }
 
-/// This node's mirrors and replicas at one epoch.
-struct AtHand<'a> {
-    shards: &'a Shards,
-    cache: &'a Published,
-    epoch: Epoch,
+/// One read of one key, at `epoch` or later.
+#[derive(Clone, Copy)]
+pub struct Read<'a> {
+    pub request: &'a Request<'a>,
+    pub key: &'a Key,
+    pub epoch: Epoch,
 }
 
-fn way_of(repeated: &Result<Served, Lack>) -> Way {
-    if repeated.is_ok() { Way::Repeated } else { Way::Filled }
+/// What a key has that could not answer.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Has {
+    Nothing,
+    Page,
 }
 
-fn elsewhere() -> SqlError {
-    SqlError::refused("some source key is not at hand")
-}
-
-impl Sources for AtHand<'_> {
-    async fn lookup(&self, source: &Arc<Source>, ranges: &[KeyRange]) -> SqlResult<Vec<Window>> {
-        let most = |it: &KeyRange| match source.definition.order.is_empty() {
-            true => 1,
-            false => it.limit.min(MOST_LOOKED_UP + 1),
-        };
-        let is_small = ranges.iter().map(most).sum::<usize>() <= MOST_LOOKED_UP;
-        let windows = is_small.then(|| self.shards.lookup_at_once(source, self.epoch, ranges));
-        let windows = windows.flatten().ok_or_else(elsewhere)?;
-        self.cache.count_upqueries(source.id, ranges.len());
-        Ok(windows)
-    }
-
-    fn lend(&self, source: &Source, haul: &mut Haul) -> SqlResult<()> {
-        self.shards.lend_nearby(source, self.epoch, haul).ok_or_else(elsewhere)?;
-        self.cache.count_upqueries(source.id, haul.hashes().len() - haul.lacking().len());
-        Ok(())
-    }
-
-    fn changes(&self, _: SourceId, _: &[u8]) -> impl Iterator<Item = &Change> {
-        std::iter::empty()
-    }
+/// Why a run has not answered.
+enum Failure {
+    /// Some source keys are on other nodes.
+    Lacks,
+    Other,
 }
 
 impl Direct {
@@ -94,252 +76,246 @@ impl Direct {
         let counter = |name, help| keeping.host.metrics().counter(name, help);
         let fills = counter(
             "tributary_direct_fills_total",
-            "Misses answered on the spot, from this node's mirrors and replicas.",
+            "Reads answered by running their cache's program on the spot.",
         );
-        let repeats = counter(
-            "tributary_repeated_replies_total",
-            "Reads answered with the reply of an earlier direct fill.",
+        let patches = counter(
+            "tributary_patched_pages_total",
+            "Reads answered with a kept reply, of which some fields were read again.",
         );
-        Self { keeping, filler, fills, repeats }
+        Self { keeping, filler, fills, patches }
     }
 
-    /// Appends the result of a key that did not hit, at `floor` or later.
-    pub fn read(
-        &self,
-        request: &Request,
-        key: &Key,
-        floor: Epoch,
-        out: &mut BytesMut,
-    ) -> Option<Answer> {
-        let (Keeping { residents, thrift, .. }, cache) = (&*self.keeping, request.cache);
-        let is_thrifty =
-            thrift.charge(&cache.debt, cache.fill_cost.of_keeping(), residents.quarter());
-        if let Some(resident) = residents.find(key) {
-            return self.reassemble(request, &resident, floor, out);
+    /// Appends the result if a page has it, or a circuit that is not to make way for one.
+    #[inline]
+    pub fn read_kept(&self, read: Read, out: &mut BytesMut) -> Result<Answer, Has> {
+        let (Keeping { pages, residents, .. }, Read { request, key, epoch }) =
+            (&*self.keeping, read);
+        let has = match self.read_page(read, out) {
+            Ok(served) => return Ok(Answer::hit(served)),
+            Err(has) => has,
+        };
+        let prefers_pages = self.keeping.prefers_pages(request.cache) && !request.is_exact();
+        let served =
+            residents.read_if(|it| !prefers_pages || it.is_needed(), (request, key), epoch, out);
+        let served = served.ok_or(has)?;
+        if has == Has::Page && !request.is_exact() {
+            pages.remove(key.hash);
         }
-        if !self.suits(cache, key, is_thrifty) {
+        Ok(Answer::hit(served))
+    }
+
+    #[inline]
+    fn read_page(&self, read: Read, out: &mut BytesMut) -> Result<Served, Has> {
+        let (Keeping { pages, residents, .. }, Read { request, key, epoch }) =
+            (&*self.keeping, read);
+        if !request.cache.shelves.was_used() {
+            return Err(Has::Nothing);
+        }
+        self.keeping.stamp_frames(epoch);
+        match pages.read((request, key), (epoch, residents.now()), out) {
+            Found::Exact(served) => Ok(served),
+            Found::Doubted(doubted) => self.patch(read, doubted, out).ok_or(Has::Page),
+            Found::Stale => Err(Has::Page),
+            Found::Absent => Err(Has::Nothing),
+        }
+    }
+
+    fn patch(&self, read: Read, mut doubted: Doubted, out: &mut BytesMut) -> Option<Served> {
+        let (Keeping { host, cluster, shards, pages, .. }, start) = (&*self.keeping, out.len());
+        if host.has_bug(Bug::PatchMissed) {
+            doubted.slots.pop();
+        }
+        let at = if host.has_bug(Bug::SlotRunsAhead) { cluster.newest() } else { read.epoch };
+        let (sheet, mut machine) = (doubted.sheet(), Machine::take());
+        let (none, rows) = (Fetched::default(), sheet.rows as u64);
+        let sources = (&AtHand::new(shards, read.request.cache, at, &none), machine.haul());
+        let patched = patch(read.request, (sheet, &doubted.slots), sources, out);
+        machine.put_back();
+        if patched.is_none() {
+            out.truncate(start);
             return None;
         }
-        let is_sampled = key.hash.is_multiple_of(SAMPLED);
-        // Only a cache that is known to be at hand waits its turn for a direct fill. On a node that is always
-        // overloaded, none would ever be found to be.
-        let is_trial = is_thrifty && !cache.fill_cost.is_at_hand() && is_sampled;
-        let start = out.len();
-        let repeated = self.repeat(request, key, floor, out);
-        if is_sampled
-            && repeated != Err(Lack::Absent)
-            && self.keeping.policy.estimate(key.hash) < 2 * POPULAR
-        {
-            cache.fill_cost.record_memo(repeated.is_err());
-        }
-        let way = way_of(&repeated);
-        let (served, is_dear) = match repeated {
-            Ok(served) => (served, false),
-            Err(_) if self.must_wait(cache) && !is_trial => {
-                (!is_thrifty).then(|| cache.wagers.place(cache.fill_cost.usual_saving()));
-                return None;
-            }
-            Err(lack) => {
-                let (served, price) = self.fill(request, key, floor, out)?;
-                (served, self.is_dear(cache, key, lack, price))
-            }
-        };
-        self.count(request, key, is_dear, out.len() - start);
-        Some(Answer { served, was_resident: false, way })
-    }
-
-    /// Answers for a result that is parked. A resident key waits for no turn.
-    fn reassemble(
-        &self,
-        request: &Request,
-        resident: &Resident,
-        floor: Epoch,
-        out: &mut BytesMut,
-    ) -> Option<Answer> {
-        let (residents, key) = (&self.keeping.residents, &resident.key);
-        if !self.keeping.reassembles(resident) {
-            return None;
-        }
-        let repeated = self.repeat(request, key, floor, out);
-        let way = way_of(&repeated);
-        let served = match repeated {
-            Ok(served) => served,
-            Err(lack) => {
-                // One step would spare all the fills that come of its decorations, or of having no memo.
-                if lack == Lack::Stale
-                    || lack == Lack::Absent && self.keeping.memos.is_full()
-                    || !self.keeping.would_rather_reassemble(resident)
-                {
-                    self.keeping.inbox.want(resident);
-                }
-                let (served, price) = self.fill(request, key, floor, out).unzip();
-                resident.reassembly.record(price);
-                served?
-            }
-        };
-        // Its memo is judged by the count that keys have while they are not resident.
-        self.keeping.policy.remember(key.hash, resident.reads.record(residents.now()));
-        Some(Answer { served, was_resident: !residents.was_left_behind(resident), way })
-    }
-
-    /// Whether a read that missed should be [tried again](Self::read_in_turn). The keys of a quiet cache
-    /// may be resident at their owners, so its reads must not wait among the misses before asking there.
-    pub fn wants_turn(&self, cache: &Published, key: &Key) -> bool {
-        self.keeping.is_self_sufficient(cache)
-            && self.must_wait(cache)
-            && !self.keeping.residents.contains(key)
-            && self.suits(cache, key, self.keeping.is_thrifty_with(cache))
-    }
-
-    /// [`Self::read`], once hits have had their turn. It may be refused for overload, like any fill.
-    pub async fn read_in_turn(
-        &self,
-        request: &Request<'_>,
-        key: &Key,
-        floor: Epoch,
-        out: &mut BytesMut,
-    ) -> SqlResult<Option<Answer>> {
-        let (Keeping { cluster, shards, policy, .. }, start) = (&*self.keeping, out.len());
-        let worth =
-            if policy.estimate(key.hash) >= POPULAR { Worth::ManyReads } else { Worth::OneRead };
-        let filling = async {
-            let floor = floor.max(request.earliest(cluster));
-            let repeated = self.repeat(request, key, floor, out);
-            let way = way_of(&repeated);
-            let (served, is_dear) = match repeated {
-                Ok(served) => (served, false),
-                Err(lack) => {
-                    let (served, took) = self.fill_now(request, key, floor, out);
-                    (served?, self.is_dear(request.cache, key, lack, took.price()))
-                }
-            };
-            self.count(request, key, is_dear, out.len() - start);
-            Some(Answer { served, was_resident: false, way })
-        };
-        Ok(shards.admission().run(Work::Read(worth), filling).await?)
-    }
-
-    /// Appends a part of a list at exactly `epoch`, unless it has been read enough to be kept.
-    pub fn read_part(
-        &self,
-        request: &Request,
-        key: &Key,
-        epoch: Epoch,
-        out: &mut BytesMut,
-    ) -> Option<Served> {
-        let (Keeping { residents, policy, .. }, cost) = (&*self.keeping, &request.cache.fill_cost);
-        let reads = policy.estimate(key.hash).saturating_add(1);
-        let is_due = reads >= 2 && policy.is_due(request.cache, reads);
-        if is_due
-            || !cost.has_only_local_parts()
-            || residents.contains(key)
-            || self.must_wait(request.cache)
-        {
-            return None;
-        }
-        let (served, _) =
-            self.fill(&Request { at: At::Exactly(epoch), ..*request }, key, epoch, out)?;
-        policy.record(key.hash);
+        let served = Served { epoch: read.epoch, since: doubted.since, rows };
+        pages.mend(read.key.hash, doubted, &out[start..]);
+        self.patches.increment();
         Some(served)
     }
 
-    fn suits(&self, cache: &Published, key: &Key, is_thrifty: bool) -> bool {
-        let policy = &self.keeping.policy;
+    /// Appends the result of a key that nothing [kept](Self::read_kept) could answer for, if that takes no wait.
+    pub fn read(&self, read: Read, has: Has, out: &mut BytesMut) -> Option<Answer> {
+        let (Keeping { host, residents, thrift, policy, .. }, cache) =
+            (&*self.keeping, read.request.cache);
+        let cost = &cache.fill_cost;
+        let is_thrifty =
+            thrift.charge(&cache.debt, cost.of_keeping() + host.hidden_work(), residents.quarter());
+        let resident = residents.find(read.key);
+        let suits = match &resident {
+            Some(resident) => has == Has::Page || self.keeping.reassembles(resident),
+            None if has == Has::Page => true,
+            None if is_thrifty => !self.must_wait(cache),
+            None => !policy.is_due(cache, read.key.hash) && !self.must_wait(cache),
+        };
+        if !suits || !cost.may_be_direct() {
+            return None;
+        }
+        // The page that takes over from a circuit starts with its count.
+        if let Some(resident) = &resident {
+            policy.remember(read.key.hash, resident.reads.record(residents.now()));
+        }
+        let (outcome, took) = self.run(read, has, &Fetched::default(), out);
+        self.charge(cache, took);
+        match (&outcome, &resident) {
+            (Err(Failure::Lacks), None) if is_thrifty => {}
+            (Err(_), Some(resident)) => resident.set_needed(),
+            (Err(_), None) => cost.record_way(false),
+            (Ok(_), _) => {}
+        }
+        let was_resident = has == Has::Page || resident.is_some();
+        Some(Answer { served: outcome.ok()?, was_resident, way: Way::Filled })
+    }
+
+    /// Whether a read that missed should [try again](Self::read_patiently). The keys of a quiet cache may be resident at
+    /// their owners, so its reads must not wait among the misses before asking there.
+    pub fn is_worth_waiting(&self, cache: &Published, key: &Key) -> bool {
         cache.fill_cost.may_be_direct()
-            && (is_thrifty || !policy.is_due(cache, policy.estimate(key.hash).saturating_add(1)))
+            && (self.keeping.is_thrifty_with(cache) || self.keeping.pages.has_hash(key.hash))
+            && !self.keeping.residents.contains(key)
     }
 
-    /// Whether a resident result would have spared a fill at this `price` for less. A key first tries for a memo.
-    fn is_dear(&self, cache: &Published, key: &Key, lack: Lack, price: Price) -> bool {
-        match lack {
-            Lack::Absent => self.keeping.policy.estimate(key.hash) >= POPULAR / 2,
-            Lack::Changed => !cache.upkeep.exceeds(price),
-            Lack::Stale => true,
+    /// [`Self::read`], once hits have had their turn and what the program lacks has been fetched. It may be refused for
+    /// overload, like any fill.
+    pub async fn read_patiently(
+        &self,
+        read: Read<'_>,
+        out: &mut BytesMut,
+    ) -> SqlResult<Option<Answer>> {
+        let (Keeping { cluster, shards, policy, .. }, cache) = (&*self.keeping, read.request.cache);
+        let (mut read, mut fetched) = (read, Fetched::default());
+        if !self.keeping.pages.has_hash(read.key.hash) && self.must_wait(cache) {
+            let is_popular = policy.estimate(read.key.hash) >= POPULAR;
+            let worth = if is_popular { Worth::ManyReads } else { Worth::OneRead };
+            Box::pin(shards.admission().run(Work::Read(worth), async {})).await?;
+            read.epoch = read.epoch.max(read.request.earliest(cluster));
         }
-    }
-
-    /// Notes a read. On a thrifty node, this is how a key becomes resident: if it is hot, or its fill [is dear](Self::is_dear).
-    fn count(&self, request: &Request, key: &Key, is_dear: bool, reply_bytes: usize) {
-        let (reads, cost) = (self.keeping.policy.record(key.hash), &request.cache.fill_cost);
-        if cost.has_earned_a_try(reads, is_dear) && self.keeping.is_thrifty_with(request.cache) {
-            self.filler.adopt(request, key, cost.usual_saving(), reply_bytes);
+        for round in 0..=MOST_FETCHES {
+            // Another reader may have made the page meanwhile.
+            let has = match self.read_page(read, out) {
+                Ok(served) if round == 0 => return Ok(Some(Answer::hit(served))),
+                Ok(served) => {
+                    return Ok(Some(Answer { served, was_resident: false, way: Way::Fetched }));
+                }
+                Err(has) => has,
+            };
+            let (outcome, took) = self.run(read, has, &fetched, out);
+            self.charge(cache, took);
+            let is_light = cache.fill_cost.direct().time() < LIGHT_FILL;
+            match outcome {
+                Ok(served) => {
+                    let way = if round == 0 { Way::Filled } else { Way::Fetched };
+                    return Ok(Some(Answer { served, was_resident: has == Has::Page, way }));
+                }
+                Err(Failure::Lacks) if is_light && fetched.is_little_wanted(shards) => {
+                    fetched.fetch(shards, cache, read.epoch).await?
+                }
+                Err(_) => break,
+            }
         }
+        cache.fill_cost.record_way(false);
+        Ok(None)
     }
 
-    /// As on the slow way, a fill that costs less than waiting would is let through.
+    /// Appends a part of a list at exactly `epoch`, unless it has been read enough to have a circuit.
+    pub fn read_part(&self, read: Read, out: &mut BytesMut) -> Option<Served> {
+        let (Keeping { residents, policy, .. }, cache) = (&*self.keeping, read.request.cache);
+        let read =
+            Read { request: &Request { at: At::Exactly(read.epoch), ..*read.request }, ..read };
+        let is_due = policy.estimate(read.key.hash) >= 1 && policy.is_due(cache, read.key.hash);
+        if is_due || !cache.fill_cost.has_only_local_parts() || residents.contains(read.key) {
+            return None;
+        }
+        let has = match self.read_page(read, out) {
+            Ok(served) => return Some(served),
+            Err(Has::Nothing) if self.must_wait(cache) => return None,
+            Err(has) => has,
+        };
+        let (outcome, took) = self.run(read, has, &Fetched::default(), out);
+        self.charge(cache, took);
+        outcome.ok()
+    }
+
+    /// As on the general way, a fill that costs less than waiting would is let through.
     fn must_wait(&self, cache: &Published) -> bool {
         let (Keeping { host, shards, .. }, cost) = (&*self.keeping, &cache.fill_cost);
         let is_quick = || cost.is_at_hand() && cost.direct().time() + host.hidden_work() < A_TURN;
         shards.admission().must_wait() && !cost.is_below_a_hop() && !is_quick()
     }
 
-    fn repeat(
-        &self,
-        request: &Request,
-        key: &Key,
-        floor: Epoch,
-        out: &mut BytesMut,
-    ) -> Result<Served, Lack> {
-        let Keeping { cluster, residents, memos, .. } = &*self.keeping;
-        let epochs = (request.earliest_shared(floor, residents), residents.done());
-        let served = memos.read(cluster, (request, key), epochs, out)?;
-        self.repeats.increment();
-        Ok(Served { epoch: served.epoch.max(floor), ..served })
-    }
-
-    /// A fill that has not waited for a turn, but counts against the present one.
-    fn fill(
-        &self,
-        request: &Request,
-        key: &Key,
-        floor: Epoch,
-        out: &mut BytesMut,
-    ) -> Option<(Served, Price)> {
-        let (served, took) = self.fill_now(request, key, floor, out);
-        if !request.cache.fill_cost.is_below_a_hop() {
+    /// Counts a run against the present turn.
+    fn charge(&self, cache: &Published, took: Took) {
+        if !cache.fill_cost.is_below_a_hop() {
             self.keeping.shards.admission().charge_for_work(took.time());
         }
-        Some((served?, took.price()))
     }
 
-    fn fill_now(
+    fn run(
         &self,
-        request: &Request,
-        key: &Key,
-        floor: Epoch,
+        read: Read,
+        has: Has,
+        fetched: &Fetched,
         out: &mut BytesMut,
-    ) -> (Option<Served>, Took) {
-        let Keeping { host, cluster, shards, residents, memos, policy, .. } = &*self.keeping;
-        let (cache, start, epoch) =
-            (&**request.cache, out.len(), request.earliest_shared(floor, residents));
+    ) -> (Result<Served, Failure>, Took) {
+        let Keeping { host, cluster, shards, .. } = &*self.keeping;
+        let (Read { request, epoch, .. }, cache, start) = (read, read.request.cache, out.len());
         if !(cache.published..=cluster.newest()).contains(&epoch) {
-            return (None, Took::default());
+            return (Err(Failure::Other), Took::default());
         }
         let read_at = Epoch(epoch.0 - u64::from(host.has_bug(Bug::DirectFillLags)));
-        let (sources, mut machine) = (AtHand { shards, cache, epoch: read_at }, Machine::take());
+        let (sources, mut machine) =
+            (AtHand::new(shards, cache, read_at, fetched), Machine::take());
         let (table, took) = Took::by(|| evaluate(request, &mut machine, &sources, out));
-        cache.fill_cost.record_direct(table.is_ok(), took);
-        let served =
-            table.inspect_err(|_| out.truncate(start)).ok().map(|Table { rows, reads, .. }| {
-                [&self.fills, &cache.fills].into_iter().for_each(Counter::increment);
-                let served = Served {
-                    epoch,
-                    since: since(&self.keeping, cache, reads, epoch),
-                    rows: rows as u64,
-                };
-                if memos.is_roomy() || policy.estimate(key.hash) > 0 {
-                    let made = Made {
-                        served,
-                        price: cache.fill_cost.savings().0,
-                        reads,
-                        reply: &out[start..],
-                    };
-                    memos.keep(cluster, policy, (request, key), made);
-                }
-                served
-            });
+        let outcome = table.inspect_err(|_| out.truncate(start)).map(|table| {
+            [&self.fills, &cache.fills].into_iter().for_each(Counter::increment);
+            let (price, rows) = (cache.fill_cost.record_direct(took), table.rows as u64);
+            let since = since(&self.keeping, cache, table.reads, epoch);
+            let (served, reply) = (Served { epoch, since, rows }, &out[start..]);
+            let (saving, holds) = (Saving::of_program(price), sources.into_holds());
+            self.keep(read, has, Made { served, table: &table, reply, saving, holds }, price);
+            served
+        });
+        if let Err(Failure::Other) = outcome {
+            cache.fill_cost.record_steps(took);
+        }
         machine.put_back();
-        (served, took)
+        (outcome, took)
+    }
+
+    /// Offers a reply as a page. A key whose runs have cost more than steps would have, by as much as a circuit takes to
+    /// build, gets one of those. A circuit from quieter times goes, if the page will do.
+    fn keep(&self, Read { request, key, .. }: Read, has: Has, made: Made, price: Price) {
+        let (Keeping { pages, policy, residents, inbox, .. }, cache) =
+            (&*self.keeping, request.cache);
+        let (runs, reply_bytes) = (policy.record(key.hash), made.reply.len());
+        let is_cheap = cache.upkeep.exceeds(price);
+        // Many keys, such as cursors, are never read again.
+        let is_hopeful = has == Has::Page
+            || runs >= 2
+            || pages.is_roomy() && self.keeping.is_thrifty_with(cache);
+        let is_kept = is_hopeful && self.keeping.has_sources_of(cache) && {
+            self.keeping.stamp_frames(made.served.epoch);
+            let reads = (has == Has::Nothing).then_some(runs);
+            pages.keep((request, key), made, (policy, residents.now()), reads)
+        };
+        let Some(resident) = residents.find(key) else {
+            if !is_cheap && cache.fill_cost.repays_a_circuit(runs) {
+                self.filler.adopt(request, key, cache.fill_cost.usual_saving(), reply_bytes);
+            }
+            return;
+        };
+        match is_kept && is_cheap && self.keeping.reassembles(&resident) {
+            true => resident.parking.spoil(),
+            false => resident.set_needed(),
+        }
+        resident.parking.is_parked().then(|| inbox.want(&resident));
     }
 }
 
@@ -348,12 +324,13 @@ fn evaluate<'a>(
     machine: &'a mut Machine,
     sources: &AtHand,
     out: &mut BytesMut,
-) -> SqlResult<Table<'a>> {
+) -> Result<Table<'a>, Failure> {
     let Published { program, definition, .. } = &**request.cache;
     // Under a watch, an evaluation that ran out of steps cannot be taken for a null.
-    Meter::new(MOST_DIRECT_STEPS).watch(&|_| Ok(()), || {
+    let outcome = Meter::new(MOST_DIRECT_STEPS).watch(&|_| Ok(()), || {
         let running = program.run(machine, (&definition.plan, request.args), sources);
-        let table = running.now_or_never().expect("nothing that is at hand is waited for")?;
-        render_table(request, &table, out).map(|()| table)
-    })?
+        let table = running.now_or_never().ok_or(Failure::Lacks)?.map_err(|_| Failure::Other)?;
+        render_table(request, &table, out).map(|()| table).map_err(|_| Failure::Other)
+    });
+    outcome.unwrap_or(Err(Failure::Other))
 }

@@ -45,10 +45,10 @@ pub(super) struct Elsewhere(mpsc::UnboundedSender<Wanted>);
 impl Elsewhere {
     /// Also starts answering the other nodes.
     pub fn start(keeping: Arc<Keeping>) -> Self {
-        let (host, residents) = (keeping.host.clone(), keeping.residents.clone());
+        let (host, own) = (keeping.host.clone(), keeping.clone());
         host.on_request(move |_, WhichAreResident(hashes), responder: Responder<_>| {
-            responder
-                .reply((0..hashes.len()).filter(|at| residents.has_hash(hashes[*at])).collect())
+            let has = |hash| own.residents.has_hash(hash) || own.pages.has_hash(hash);
+            responder.reply((0..hashes.len()).filter(|at| has(hashes[*at])).collect())
         });
         let (sender, mut queue) = mpsc::unbounded_channel();
         host.spawn(async move {

@@ -192,29 +192,25 @@ impl Filler {
         let residents = &self.keeping.residents;
         let mut was_resident =
             !residents.find(key).is_some_and(|it| residents.was_left_behind(&it));
-        let fresh = request.earliest_shared(epoch, &self.keeping.residents);
         loop {
-            if let Some(served) =
-                self.read_resident(request, key, (epoch, fresh), standing, out).await?
-            {
+            if let Some(served) = self.read_resident(request, key, epoch, standing, out).await? {
                 return Ok(Answer { served, was_resident, way: Way::Hit });
             }
             let is_owed = standing.is_owed.load(Relaxed);
             let may_catch_up = is_owed && !request.is_exact();
-            let catching_up =
-                async { Box::pin(self.catch_up(request, key, (epoch, fresh), out)).await };
+            let catching_up = async { Box::pin(self.catch_up(request, key, epoch, out)).await };
             let filled = tokio::select! {
                 biased;
                 Some(served) = catching_up, if may_catch_up => {
                     return Ok(Answer::hit(served?));
                 }
-                filled = self.fill_or_follow(request, key, fresh, standing, &mut was_resident) => filled,
+                filled = self.fill_or_follow(request, key, epoch, standing, &mut was_resident) => filled,
             };
             let Some(filled) = filled.filter(|it| !(is_owed && it.was_refused_as_a_miss())) else {
                 continue;
             };
             if may_catch_up && filled.was_refused() {
-                let catching_up = self.catch_up(request, key, (epoch, fresh), out);
+                let catching_up = self.catch_up(request, key, epoch, out);
                 if let Ok(Some(served)) = Box::pin(timeout(LAST_PATIENCE, catching_up)).await {
                     return Ok(Answer::hit(served?));
                 }
@@ -261,13 +257,13 @@ impl Filler {
         &self,
         request: &Request<'_>,
         key: &Key,
-        (epoch, fresh): (Epoch, Epoch),
+        epoch: Epoch,
         out: &mut BytesMut,
     ) -> Option<SqlResult<Served>> {
         let Keeping { residents, inbox, .. } = &*self.keeping;
         let mut steps = inbox.steps();
         while let Some(resident) = residents.find(key) {
-            if let Some((at, page)) = resident.parking.handed_out(fresh) {
+            if let Some((at, page)) = resident.parking.handed_out(epoch) {
                 return Some(write(request, at, &page, out));
             }
             if let Some(served) = residents.read(request, key, epoch, out) {
@@ -279,13 +275,12 @@ impl Filler {
         None
     }
 
-    /// Answers from a resident result, once that has caught up. A page that is handed out on the
-    /// way has to be of the epoch `fresh` at least.
+    /// Answers from a resident result, once that has caught up.
     async fn read_resident(
         &self,
         request: &Request<'_>,
         key: &Key,
-        (epoch, fresh): (Epoch, Epoch),
+        epoch: Epoch,
         standing: &Standing,
         out: &mut BytesMut,
     ) -> SqlResult<Option<Served>> {
@@ -298,7 +293,7 @@ impl Filler {
             // It would catch up with a later epoch than this reader's, but that suits the next.
             resident.parking.is_parked().then(|| inbox.want(&resident));
         } else if resident.parking.is_parked() {
-            caught_up = Box::pin(inbox.wake(resident.clone(), fresh)).await;
+            caught_up = Box::pin(inbox.wake(resident.clone(), epoch)).await;
         }
         let served = match caught_up.filter(|(at, _)| !request.is_exact() || *at == epoch) {
             Some((at, page)) => Some(write(request, at, &page, out)?),
@@ -325,7 +320,9 @@ impl Filler {
             _ if cache.fill_cost.is_always_at_hand() && self.keeping.is_thrifty_with(cache) => {
                 policy.estimate(key.hash) < POPULAR
             }
-            _ => !policy.may_admit(cache, key.hash) || policy.wants_second_read(cache, key.hash),
+            // Many keys, such as cursors, are never read again.
+            _ if self.keeping.is_thrifty_with(cache) && policy.estimate(key.hash) < 2 => true,
+            _ => !policy.may_admit(cache, key.hash),
         };
         (!is_passing).then(|| self.turns.join(key))
     }
@@ -345,7 +342,7 @@ impl Filler {
     ) -> Option<Filled> {
         let Keeping { cluster, residents, policy, .. } = &*self.keeping;
         let (is_owed, is_exact) = (standing.is_owed.load(Relaxed), request.is_exact());
-        let epoch = request.earliest_shared(fresh.max(request.earliest(cluster)), residents);
+        let epoch = fresh.max(request.earliest(cluster));
         let flight = match self.answers.join(&(key.clone(), epoch)) {
             Role::Leader(flight) => flight,
             Role::Passenger(passenger) => {

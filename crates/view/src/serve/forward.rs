@@ -21,14 +21,13 @@ use tributary_host::{Address, Counter, Lane, Message, Responder};
 use tributary_schema::CacheId;
 use tributary_value::{SqlError, SqlResult, SqlState, row};
 
-use super::direct::Direct;
+use super::direct::{Direct, Has, Read};
 use super::filler::{Filler, Standing};
 use crate::caches::Caches;
 use crate::keeping::Keeping;
 use crate::key::Key;
 use crate::owners::{Handover, Home};
 use crate::policy::POPULAR;
-use crate::published::Published;
 use crate::request::{At, Formats, Request, Served};
 use crate::tally::{Answer, Way};
 
@@ -38,8 +37,6 @@ const PATIENCE: Duration = Duration::from_millis(250);
 const LAST_PATIENCE: Duration = Duration::from_secs(1);
 /// The owner carries on with a read for this long, or to the end if its fill may be kept.
 const LONGEST_FILL: Duration = Duration::from_secs(2);
-/// A fill that takes longer costs several hops, so it is better made once, by its owner.
-const LIGHT_FILL: Duration = Duration::from_micros(200);
 /// A larger result is not sent to another node, which fills the key itself.
 const MOST_BYTES: usize = 4 << 20;
 /// Unless it cannot. No fill makes more than this.
@@ -59,8 +56,6 @@ struct Ask {
 #[derive(Clone, Serialize, Deserialize)]
 struct Reply {
     served: Served,
-    /// It shows every write through this epoch, even if its label is earlier.
-    as_of: Epoch,
     was_resident: bool,
     #[serde(with = "tributary_host::shared_bytes")]
     rows: Bytes,
@@ -138,7 +133,7 @@ impl Forwarder {
         out: &mut BytesMut,
     ) -> Result<Option<SqlResult<Answer>>, Unheard> {
         let is_better_here =
-            request.cache.fill_cost.is_below_a_hop() || self.is_too_busy_for(request.cache);
+            request.cache.fill_cost.is_below_a_hop() || self.keeping.prefers_pages(request.cache);
         if is_better_here || !self.can_ask(request) {
             return Ok(None);
         }
@@ -146,27 +141,8 @@ impl Forwarder {
         Ok(response.map(|reply| Ok(self.accept(request, key, reply?, reads, out))))
     }
 
-    /// Whether it was only to save work that [`Self::ask_owner`] asked nobody.
-    pub(super) fn has_spared_owner(&self, request: &Request) -> bool {
-        self.is_too_busy_for(request.cache) && self.can_ask(request)
-    }
-
     fn can_ask(&self, request: &Request) -> bool {
         !request.formats.has_ranks && !self.keeping.cluster.is_adrift()
-    }
-
-    fn is_too_busy_for(&self, cache: &Published) -> bool {
-        self.keeping.is_self_sufficient(cache) || self.is_worth_an_excerpt(cache)
-    }
-
-    /// Whether a busy cache's fills are light, and lack one key that another node has. Fetching that takes one
-    /// call, as asking the owner does. But it leaves an excerpt here, so the key's later reads take none.
-    fn is_worth_an_excerpt(&self, cache: &Published) -> bool {
-        let cost = &cache.fill_cost;
-        cost.may_be_direct()
-            && cost.direct().time() < LIGHT_FILL
-            && (f32::MIN_POSITIVE..=1.0).contains(&cost.calls())
-            && (cache.wagers.are_spent() || self.keeping.is_thrifty_with(cache))
     }
 
     /// [`Self::ask_owner`], of an owner that was [`Unheard`], however slow it is known to be.
@@ -219,11 +195,8 @@ impl Forwarder {
 
     /// Readers of a popular key share one request. For other keys that is not worth a lock.
     async fn share_call(&self, request: &Request<'_>, key: &Key, epoch: Epoch, reads: u8) -> Heard {
-        let fresh = request.earliest_shared(epoch, &self.keeping.residents);
         let suits = |(formats, response): &(Formats, Heard)| match response {
-            Ok(Some(Ok(reply))) => {
-                *formats == request.formats && reply.served.epoch >= epoch && reply.as_of >= fresh
-            }
+            Ok(Some(Ok(reply))) => *formats == request.formats && reply.served.epoch >= epoch,
             Ok(response) => is_declined(response),
             Err(Unheard) => true,
         };
@@ -267,7 +240,6 @@ impl Forwarder {
         let floor = epoch.max(self.keeping.cluster.floor());
         let at = match request.at {
             At::Latest(_) => At::Latest(floor),
-            At::Earliest(_) => At::Earliest(floor),
             At::Exactly(_) => request.at,
         };
         let (cluster, home) = (&self.keeping.cluster, Home::of(request.cache, request.args, key));
@@ -326,7 +298,7 @@ impl Owner {
         (patience, most_bytes): (Duration, usize),
         responder: Responder<impl tributary_host::Request<Response = Response>>,
     ) {
-        let reply = move |answer, as_of, rows| reply(answer, as_of, rows, most_bytes);
+        let reply = move |answer, rows| reply(answer, rows, most_bytes);
         let cache = self.caches.handle_of(ask.cache).zip(row::decode(&ask.args).ok());
         let Some((cache, args)) = cache.and_then(|(cache, args)| {
             Some((cache.plans().find(|it| it.arguments() == args.len())?.clone(), args))
@@ -336,15 +308,16 @@ impl Owner {
         let Ask { formats, at, lacks_start, .. } = ask;
         let request = Request { cache: &cache, args: &args, formats, at };
         let (key, epoch) = (Key::new(&cache, &args), request.earliest(&self.keeping.cluster));
-        let (mut out, as_of) =
-            (BytesMut::new(), request.earliest_shared(epoch, &self.keeping.residents));
-        if let Some(served) = self.keeping.residents.read(&request, &key, epoch, &mut out) {
-            let answer = Ok(Answer::hit(served));
-            return responder.reply(reply(answer, as_of, out).or_else(|| decline(true)));
-        }
+        let (mut out, read) = (BytesMut::new(), Read { request: &request, key: &key, epoch });
+        let has = match self.direct.read_kept(read, &mut out) {
+            Ok(answer) => return responder.reply(reply(Ok(answer), out).or_else(|| decline(true))),
+            Err(has) => has,
+        };
         // An owner has the shard at which the fill starts, so the rest is usually at hand too.
-        if lacks_start && let Some(answer) = self.direct.read(&request, &key, epoch, &mut out) {
-            return responder.reply(reply(Ok(answer), as_of, out));
+        if (lacks_start || has == Has::Page)
+            && let Some(answer) = self.direct.read(read, has, &mut out)
+        {
+            return responder.reply(reply(Ok(answer), out));
         }
         self.keeping.policy.record(key.hash);
         let filler = self.filler.clone();
@@ -353,7 +326,7 @@ impl Owner {
                 (Request { cache: &cache, args: &args, formats, at }, Standing::default());
             let mut reading = pin!(async {
                 let answer = filler.read_here(&request, &key, epoch, &standing, &mut out).await;
-                reply(answer, as_of, out)
+                reply(answer, out)
             });
             // Declining in time tells the caller that only this key is slow, and not this node.
             let in_time = timeout(patience * 3 / 4, &mut reading).await;
@@ -375,10 +348,10 @@ fn decline(is_resident: bool) -> Response {
 }
 
 /// A refusal may be this node's alone, if it is cut off or overloaded, so the caller tries too.
-fn reply(answer: SqlResult<Answer>, as_of: Epoch, rows: BytesMut, most_bytes: usize) -> Response {
+fn reply(answer: SqlResult<Answer>, rows: BytesMut, most_bytes: usize) -> Response {
     match answer {
         Err(error) => (error.state != SqlState::REFUSED).then_some(Err(error)),
         Ok(Answer { served, was_resident, .. }) => (rows.len() <= most_bytes)
-            .then(|| Ok(Reply { served, as_of, was_resident, rows: rows.freeze() })),
+            .then(|| Ok(Reply { served, was_resident, rows: rows.freeze() })),
     }
 }

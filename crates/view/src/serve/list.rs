@@ -17,8 +17,8 @@ use futures::future::{join_all, try_join_all};
 use tributary_epoch::Epoch;
 use tributary_value::{Row, SqlResult, Value, sorted_distinct};
 
-use super::Misses;
 use super::filler::Standing;
+use super::{Misses, Read};
 use crate::costs::Saving;
 use crate::dataflow::shown_range;
 use crate::keeping::Keeping;
@@ -119,14 +119,15 @@ impl List<'_> {
                 keeping.residents.quarter(),
             );
         } else if self.way == Way::Cheapest
-            && misses.direct.wants_turn(request.cache, &whole)
+            && misses.direct.is_worth_waiting(request.cache, &whole)
             && !self.parts().all(is_here)
-            && let Some(answer) = misses.direct.read_in_turn(request, &whole, floor, out).await?
+            && let read = (Read { request, key: &whole, epoch: floor })
+            && let Some(answer) = misses.direct.read_patiently(read, out).await?
         {
             return Ok(answer);
         }
-        let (start, mut epoch) = (out.len(), request.earliest_shared(floor, &keeping.residents));
-        let mut at = if request.is_exact() { request.at } else { At::Earliest(epoch) };
+        let (start, mut epoch) = (out.len(), floor);
+        let mut at = if request.is_exact() { request.at } else { At::Latest(epoch) };
         let formats = Formats { has_ranks: is_sorted(request.cache), ..request.formats };
         // Each part nearly always answers at the epoch that it is asked for. If one had to move
         // later, all are asked for exactly there.
@@ -238,7 +239,9 @@ impl List<'_> {
             return Ok(Err(latest));
         }
         missing.retain(|(args, key)| {
-            let served = misses.direct.read_part(&Request { args, ..*request }, key, epoch, out);
+            let served = misses
+                .direct
+                .read_part(Read { request: &Request { args, ..*request }, key, epoch }, out);
             let Some(served) = served else { return true };
             union.add(served, tally::Way::Filled);
             union.has_missed = true;

@@ -5,6 +5,7 @@
 //!
 //! Invariant: no read is refused before every live node has been asked whether it has the key, unless this one is cut off.
 
+mod at_hand;
 mod budget;
 mod commons;
 mod direct;
@@ -23,7 +24,8 @@ use bytes::BytesMut;
 use tributary_epoch::Epoch;
 use tributary_value::{Cause, SqlError, SqlResult, SqlState};
 
-use self::direct::Direct;
+pub use self::direct::Read;
+use self::direct::{Direct, Has};
 use self::elsewhere::Elsewhere;
 pub use self::fill::{Evaluator, Order, Piece};
 use self::filler::{Filler, Standing};
@@ -65,18 +67,16 @@ impl Misses {
 
     /// Answers without waiting, if that is cheap. A list's parts are keys of their own, so a list is not,
     /// unless there is no time for those.
-    pub fn read_at_once(
-        &self,
-        request: &Request,
-        key: &Key,
-        floor: Epoch,
-        out: &mut BytesMut,
-    ) -> Option<Answer> {
-        if !self.takes_lists_whole(request.cache) && List::of(request.cache, request.args).is_some()
-        {
-            return None;
+    #[inline]
+    pub fn read_at_once(&self, read: Read, out: &mut BytesMut) -> Option<Answer> {
+        let Request { cache, args, .. } = *read.request;
+        let is_list = || cache.definition.plan.list.is_some() && !self.takes_lists_whole(cache);
+        let is_in_parts = || is_list() && List::of(cache, args).is_some();
+        match self.direct.read_kept(read, out) {
+            Ok(answer) => Some(answer),
+            Err(Has::Nothing) if is_in_parts() => None,
+            Err(has) => self.direct.read(read, has, out),
         }
-        self.direct.read(request, key, floor, out)
     }
 
     fn takes_lists_whole(&self, cache: &Published) -> bool {
@@ -115,7 +115,7 @@ impl Misses {
         epoch: Epoch,
         out: &mut BytesMut,
     ) -> SqlResult<Answer> {
-        let answer = match self.ask_owner_or_fill(request, epoch, out).await {
+        let answer = match self.fill_somehow(request, epoch, out).await {
             Err(error) if is_overload(&error) => {
                 Box::pin(self.answer_if_resident(request, epoch, out)).await.ok_or(error)?
             }
@@ -168,23 +168,35 @@ impl Misses {
 
     /// On any node. It may be let in here while the others are asked.
     async fn is_resident(&self, key: &Key) -> bool {
-        let is_here = || self.keeping.residents.contains(key);
+        let Keeping { residents, pages, .. } = &*self.keeping;
+        let is_here = || residents.contains(key) || pages.has_hash(key.hash);
         is_here() || self.elsewhere.has(key).await || is_here()
     }
 
-    async fn ask_owner_or_fill(
+    /// The short way if that will do, and otherwise the general one.
+    async fn fill_somehow(
         &self,
         request: &Request<'_>,
         epoch: Epoch,
         out: &mut BytesMut,
     ) -> SqlResult<Answer> {
-        let (key, standing) = (Key::new(request.cache, request.args), Standing::default());
-        if self.direct.wants_turn(request.cache, &key)
-            && let Some(answer) =
-                Box::pin(self.direct.read_in_turn(request, &key, epoch, out)).await?
+        let key = &Key::new(request.cache, request.args);
+        if self.direct.is_worth_waiting(request.cache, key)
+            && let Some(it) = self.direct.read_patiently(Read { request, key, epoch }, out).await?
         {
-            return Ok(answer);
+            return Ok(it);
         }
+        Box::pin(self.ask_owner_or_fill(request, key.clone(), epoch, out)).await
+    }
+
+    async fn ask_owner_or_fill(
+        &self,
+        request: &Request<'_>,
+        key: Key,
+        epoch: Epoch,
+        out: &mut BytesMut,
+    ) -> SqlResult<Answer> {
+        let standing = Standing::default();
         let mut asked = Ok(None);
         if !(self.keeping.residents.contains(&key) && self.filler.is_done_soon(epoch).await) {
             let reads = self.keeping.policy.record(key.hash);
@@ -208,14 +220,7 @@ impl Misses {
             Some(answer) => return answer,
             None => {}
         }
-        match self.filler.read_here(request, &key, epoch, &standing, out).await {
-            // A shard is out of reach, but the key's owner may have a memo or an excerpt of it.
-            Err(error) if self.lacks_shard(&error) && self.forwarder.has_spared_owner(request) => {
-                let insisting = Box::pin(self.forwarder.insist(request, &key, epoch, out));
-                insisting.await.and_then(Result::ok).ok_or(error)
-            }
-            answer => answer,
-        }
+        self.filler.read_here(request, &key, epoch, &standing, out).await
     }
 }
 

@@ -45,7 +45,7 @@ impl Reader<'_> {
     ) -> SqlResult<Served> {
         let snapshot = if let At::Exactly(epoch) = cached.at { Some(epoch) } else { None };
         let key = (cached.definition.id, row::encode(&*cached.args), snapshot);
-        let (At::Exactly(floor) | At::Latest(floor) | At::Earliest(floor)) = cached.at;
+        let (At::Exactly(floor) | At::Latest(floor)) = cached.at;
         let (epoch, rows) = loop {
             let flight = match self.shared.unfillable.join(&key) {
                 Role::Leader(flight) => flight,

@@ -13,7 +13,7 @@ use tributary_schema::{Cache, Catalog, Rel, Scan};
 use tributary_sql::{Statement, apply_ddl, bind, parse};
 use tributary_value::{Expr, Row, Scope, SqlResult, SqlState, Type, Value, heap, meter, row};
 
-use self::model::Model;
+pub use self::model::Model;
 use super::{Circuit, Page, Sources};
 use crate::program::{Machine, Program};
 use crate::resting::Resting;
@@ -23,6 +23,11 @@ const STEPS: usize = 40;
 
 #[test]
 fn maintained_results_equal_recomputed_ones() {
+    for_each_query_and_seed(run);
+}
+
+/// Each catalog has one cache.
+pub fn for_each_query_and_seed(mut run: impl FnMut(&Catalog, u64)) {
     let mut tables = Catalog::default();
     for parsed in parse(include_str!("queries.sql")).unwrap() {
         match bind(&parsed, &tables, &[]).unwrap() {
@@ -178,7 +183,7 @@ fn run(catalog: &Catalog, seed: u64) {
     }
 }
 
-fn is_ordered(rel: &Rel) -> bool {
+pub fn is_ordered(rel: &Rel) -> bool {
     match rel {
         Rel::Sort { .. } => true,
         Rel::Project { input, .. } | Rel::Filter { input, .. } | Rel::Limit { input, .. } => {
@@ -252,7 +257,7 @@ fn outputs(cache: &Cache, args: &[Value], page: &Page, model: &Model) -> Option<
     (0..page.rows).map(output).collect()
 }
 
-fn argument(ty: Type, rng: &mut StdRng) -> Value {
+pub fn argument(ty: Type, rng: &mut StdRng) -> Value {
     match ty.element() {
         Some(element) => Value::array((0..3).map(|_| argument(element, rng)).collect::<Vec<_>>()),
         None if rng.random_ratio(1, 12) => Value::Null,
@@ -260,7 +265,7 @@ fn argument(ty: Type, rng: &mut StdRng) -> Value {
     }
 }
 
-fn write(catalog: &Catalog, tables: &mut MemoryTables, rng: &mut StdRng) {
+pub fn write(catalog: &Catalog, tables: &mut MemoryTables, rng: &mut StdRng) {
     let (id, sub) = (rng.random_range(0..6), rng.random_range(0..9));
     let [x, y] = [(); 2].map(|()| match rng.random_range(0..6) {
         5 => "NULL".to_string(),

@@ -1,15 +1,19 @@
 //! When each source key last changed, in a table of fixed size.
 //!
 //! A bucket has the last few keys that changed among those that fall in it, and the latest epoch of any that it
-//! has forgotten. With one epoch for each bucket, a reply of a hundred keys would nearly always seem stale.
+//! has forgotten. With one epoch for each bucket, a page of a hundred keys would nearly always be in doubt.
 //!
-//! Invariant: only the maintainer writes, and before `done` passes a change, its key has a stamp at least as
-//! late, or its bucket, its source or the whole table has.
+//! The stamps follow the frames by themselves, so a page is never kept waiting by the circuits' steps.
+//!
+//! Invariant: one thread writes at a time. Before `heard` passes a change, its key has a stamp at least as late, or its
+//! bucket, its source or the whole table has.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
-use tributary_epoch::{Epoch, Frame, Roster};
+use parking_lot::Mutex;
+use tributary_epoch::{Cluster, Epoch, Frame, Roster};
+use tributary_host::{Bug, Host};
 use tributary_schema::{KeyHash, SourceId};
 
 /// An entry is an epoch, and then so many bits of a key's [`Mark`].
@@ -17,7 +21,7 @@ const TAG_BITS: u32 = 20;
 const TAG: u64 = (1 << TAG_BITS) - 1;
 /// Sources that share a slot only cost each other some fills.
 const SOURCES: usize = 64;
-/// A longer roster stamps its whole source, since a step must not take long over it.
+/// A longer roster stamps its whole source, since hearing a frame must not take long.
 const LONGEST_ROSTER: usize = 4096;
 
 /// A short hash of a source key.
@@ -40,12 +44,15 @@ pub struct Stamps {
     buckets: Box<[Bucket]>,
     sources: [AtomicU64; SOURCES],
     all: AtomicU64,
+    heard: AtomicU64,
+    writing: Mutex<()>,
 }
 
 impl Stamps {
     pub fn new(bytes: usize) -> Self {
         let buckets = (0..bytes / size_of::<Bucket>() + 1).map(|_| Bucket::default()).collect();
-        Self { buckets, sources: [0; SOURCES].map(AtomicU64::new), all: AtomicU64::new(0) }
+        let (all, heard, writing) = Default::default();
+        Self { buckets, sources: [0; SOURCES].map(AtomicU64::new), all, heard, writing }
     }
 
     pub fn size(&self) -> usize {
@@ -62,15 +69,41 @@ impl Stamps {
         &self.sources[source.0 as usize % SOURCES]
     }
 
-    /// Epochs must come in order.
-    pub fn hear(&self, Frame { digest, epoch, .. }: &Frame) {
+    /// The stamps that are read after this call are complete through this epoch.
+    #[inline]
+    pub fn heard(&self) -> Epoch {
+        Epoch(self.heard.load(Acquire))
+    }
+
+    /// Goes on to the newest epoch, unless another thread is doing so. Without `details`, it only doubts everything.
+    pub fn catch_up(&self, host: &Host, cluster: &Cluster, details: bool) {
+        let Some(_writing) = self.writing.try_lock() else { return };
+        let newest = cluster.newest();
+        // The frames after a source was dropped are silent about it. The catalog is at least as new as they are.
+        self.all.fetch_max(cluster.schema().catalog.since, Release);
+        let is_heard = |epoch: u64| !(host.has_bug(Bug::StampsMissed) && epoch.is_multiple_of(2));
+        match details.then(|| cluster.frames_for_views(self.heard(), newest)) {
+            Some(Ok(all)) => {
+                all.iter().filter(|it| is_heard(it.epoch.0)).for_each(|it| self.hear(it))
+            }
+            _ => _ = self.all.fetch_max(newest.0, Release),
+        }
+        self.heard.store(newest.0, Release);
+    }
+
+    #[cfg(test)]
+    pub fn hear_of(&self, changed: &[KeyHash], epoch: Epoch) {
+        changed.iter().for_each(|hash| self.stamp(*hash, epoch));
+        self.heard.store(epoch.0, Release);
+    }
+
+    fn hear(&self, Frame { digest, epoch, .. }: &Frame) {
         for column in digest.columns() {
             column.iter().for_each(|notice| self.stamp(notice.hash, *epoch));
         }
-        digest
-            .sweeps()
-            .iter()
-            .for_each(|it| self.stamp_many(it.source, it.roster.as_ref(), *epoch));
+        for sweep in digest.sweeps() {
+            self.stamp_many(sweep.source, sweep.roster.as_ref(), *epoch);
+        }
     }
 
     /// Without a roster, any key may have changed.
@@ -92,40 +125,21 @@ impl Stamps {
         entry.store(epoch << TAG_BITS | tag, Release);
     }
 
-    /// Anything may have changed by `epoch`.
-    pub fn stamp_all(&self, epoch: Epoch) {
-        self.all.fetch_max(epoch.0, Release);
-    }
-
-    /// Whatever was read before this epoch is stale.
-    pub fn horizon(&self) -> Epoch {
-        Epoch(self.all.load(Acquire))
-    }
-
-    /// A key's stamp, or zero if its bucket has none.
+    /// The last epoch that left it in doubt which keys of these sources had changed.
     #[inline]
-    fn last(&self, mark: Mark) -> (u64, &Bucket) {
+    pub fn last_of_any(&self, sources: &[SourceId]) -> Epoch {
+        let each = sources.iter().map(|source| self.of_source(*source).load(Acquire));
+        Epoch(each.fold(self.all.load(Acquire), u64::max))
+    }
+
+    /// No later epoch has changed the key, but for [those](Self::last_of_any).
+    #[inline]
+    pub fn last(&self, mark: Mark) -> Epoch {
         let (bucket, tag) = self.find(mark);
         let own = |entry: u64| if entry & TAG == tag { entry } else { 0 };
-        (bucket.entries.iter().fold(0, |last, it| last | own(it.load(Acquire))) >> TAG_BITS, bucket)
-    }
-
-    /// Whether one of these keys is known to have changed, and not merely in doubt.
-    pub fn have_changed(&self, marks: &[Mark], since: Epoch) -> bool {
-        marks.iter().any(|mark| self.last(*mark).0 > since.0)
-    }
-
-    /// `true` proves that none of these keys of these sources has changed after `since`, through the epoch
-    /// that was done before this call.
-    pub fn are_unchanged(&self, sources: &[SourceId], marks: &[Mark], Epoch(since): Epoch) -> bool {
-        let is_unchanged = |mark: &Mark| {
-            let (last, bucket) = self.last(*mark);
-            // An entry is replaced only after `forgotten` has risen, so that must be read last.
-            last.max(bucket.forgotten.load(Acquire)) <= since
-        };
-        self.horizon().0 <= since
-            && sources.iter().all(|source| self.of_source(*source).load(Acquire) <= since)
-            && marks.iter().all(is_unchanged)
+        let last = bucket.entries.iter().fold(0, |last, it| last | own(it.load(Acquire)));
+        // An entry is replaced only after `forgotten` has risen, so that must be read last.
+        Epoch((last >> TAG_BITS).max(bucket.forgotten.load(Acquire)))
     }
 }
 
@@ -143,7 +157,7 @@ mod tests {
     }
 
     fn is_unchanged(stamps: &Stamps, key: usize, since: u64) -> bool {
-        stamps.are_unchanged(&[SOURCE], &[mark_of(hash(key))], Epoch(since))
+        stamps.last_of_any(&[SOURCE]).max(stamps.last(mark_of(hash(key)))) <= Epoch(since)
     }
 
     #[test]
