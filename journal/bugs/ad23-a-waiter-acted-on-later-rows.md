@@ -32,4 +32,18 @@ That gave `40001` to six clients who keep moving one row, because the limit of e
 
 **Test.** `crates/node/tests/isolation/restarts.rs`. Both stories failed before.
 
-**Left.** The lone write's subqueries see later values. A join that has waited for five seconds gets `40001`, where PostgreSQL keeps its snapshot. If two rows trade keys during a failover, a waiter can take one for the other.
+## The third fix
+
+The lone write's subqueries still saw later values: `SET balance = (SELECT sum(balance) FROM accounts)` took in all that was committed during its wait.
+
+| option | |
+| --- | --- |
+| `40001` | `WHERE id IN (SELECT id FROM the_same …)` is common, and PostgreSQL gives it no error. |
+| The old epoch, with the awaited rows laid over it | A sum would have half of the holder's write. |
+| Never start again, as in PostgreSQL | `SET n = (SELECT n + 1 …)` would begin to lose increments in silence. |
+| **Start again only if it reads nothing but the rows that it has locked** | Chosen. Then there is nothing later for it to see. Any other statement is rechecked, as it always was inside `BEGIN`. |
+
+`query/src/reach.rs` already knew which shard keys a statement can depend on. The leash that left out later rows is gone.
+**Test.** `the_subqueries_of_a_lone_write_see_nothing_that_was_committed_while_it_waited`, which failed before, and is played on PostgreSQL too.
+
+**Left.** A join that has waited for five seconds gets `40001`, where PostgreSQL keeps its snapshot. If two rows trade keys during a failover, a waiter can take one for the other.

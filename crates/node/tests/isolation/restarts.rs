@@ -19,6 +19,24 @@ async fn a_lone_write_that_reads_its_table_twice_leaves_later_rows_alone() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn the_subqueries_of_a_lone_write_see_nothing_that_was_committed_while_it_waited() {
+    for (subquery, told) in [
+        ("SELECT sum(balance) FROM accounts", "200"),
+        ("SELECT balance FROM accounts WHERE id = 2", "100"),
+        ("SELECT count(*) FROM accounts JOIN entries ON account = id WHERE id = 1", "0"),
+    ] {
+        tell_both(&format!(
+            "{HOLD}
+             b UPDATE accounts SET balance = ({subquery}) WHERE id = 1 RETURNING balance => waits
+             c UPDATE accounts SET balance = 7 WHERE id = 2; INSERT INTO entries VALUES (1, 5)
+             a COMMIT
+             b … => {told}"
+        ))
+        .await;
+    }
+}
+
 /// `waiter` waits for so long, beside writes to every shard, that they forget its epoch.
 async fn outlast(waiter: &str, meanwhile: &str, told: &str) {
     outlast_behind(HOLD, waiter, meanwhile, told).await;

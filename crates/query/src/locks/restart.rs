@@ -4,7 +4,7 @@
 //! in PostgreSQL it would not touch what they have committed since. So it starts again only if all that it reads are the rows
 //! that it locks, and then has to do with the locks that it has.
 //!
-//! Invariant: a statement that has waited locks and writes only rows that it had found before, or fails with `40001`.
+//! Invariant: a statement that has waited sees no later change but to rows that it had found before, or fails with `40001`.
 
 use std::cell::Cell;
 
@@ -21,9 +21,7 @@ use crate::engine::serialization_failure;
 pub(crate) enum Leash {
     #[default]
     Any,
-    /// Those that it has. It knows what has become of all that it had found, so any others are new, and are left out.
-    Trimmed,
-    /// The same, but another may be one of those under a new key, or one that it had yet to come to.
+    /// Those that it has. Another may be one of those under a new key, or one that it had yet to come to.
     Held,
 }
 
@@ -46,33 +44,30 @@ pub(crate) fn reads_unlocked_rows(rel: &Rel, locks: bool) -> bool {
 }
 
 impl Locking<'_> {
-    /// For a lone write whose joins or subqueries are to see the change to a row that it has locked.
-    pub fn start_again_trimmed(&self) -> SqlError {
-        self.notes.lock().is_to_be_trimmed = true;
+    /// For a lone write whose joins and subqueries read only rows that it has locked, and are to see the change to one.
+    pub fn start_again_with_all_locked(&self) -> SqlError {
+        self.notes.lock().has_all_that_it_reads = true;
         overtaken()
     }
 
     /// That of the next run, or `None` if there may be none.
-    pub(super) fn next_leash(&self, is_to_be_trimmed: bool) -> Option<Leash> {
+    pub(super) fn next_leash(&self, has_all_that_it_reads: bool) -> Option<Leash> {
         let locker = &self.locks.locker;
         if !locker.has_waited() && self.leash == Leash::Any {
             Some(Leash::Any)
-        } else if is_to_be_trimmed {
-            Some(self.leash.max(Leash::Trimmed))
         } else {
-            (!self.reads_unlocked_rows && !locker.has_awaited_deletion()).then_some(Leash::Held)
+            let is_exact = !self.reads_unlocked_rows && !locker.has_awaited_deletion();
+            (has_all_that_it_reads || is_exact).then_some(Leash::Held)
         }
     }
 
-    /// Whether the statement is to go on with a row that it has found.
-    pub fn admits(&self, table: &Table, key: &[u8], strength: Strength) -> SqlResult<bool> {
+    /// Fails unless the statement may go on with a row that it has found.
+    pub fn admit(&self, table: &Table, key: &[u8], strength: Strength) -> SqlResult<()> {
         let want = || Want { name: LockName::encoded(table.id, key), mode: mode(strength) };
-        match self.leash {
-            Leash::Any => Ok(true),
-            _ if self.overlay.hides(table.id, key) || !self.is_open(table) => Ok(true),
-            _ if self.locks.locker.holds(&want()) => Ok(true),
-            Leash::Trimmed => Ok(false),
-            Leash::Held => Err(outlasted()),
-        }
+        let is_admitted = self.leash == Leash::Any
+            || self.overlay.hides(table.id, key)
+            || !self.is_open(table)
+            || self.locks.locker.holds(&want());
+        if is_admitted { Ok(()) } else { Err(outlasted()) }
     }
 }

@@ -73,8 +73,8 @@ pub(crate) struct Taken {
 
 #[derive(Default)]
 pub(super) struct Notes {
-    /// See [`Locking::start_again_trimmed`].
-    pub is_to_be_trimmed: bool,
+    /// See [`Locking::start_again_with_all_locked`].
+    pub has_all_that_it_reads: bool,
     /// What `SKIP LOCKED` has passed over. A subquery may be evaluated twice, and must agree with itself.
     skipped: FxHashSet<(TableId, Vec<u8>)>,
     /// Those in which it has selected rows with a lock.
@@ -154,22 +154,26 @@ impl<'a> Locking<'a> {
 
     /// For a statement that has ended. Its `error` is replaced if it could start again with a new catalog.
     pub async fn finish(&self, error: Option<&mut SqlError>) -> Taken {
-        let Notes { mut tables, guards, is_to_be_trimmed, .. } =
+        let Notes { mut tables, guards, has_all_that_it_reads, .. } =
             std::mem::take(&mut *self.notes.lock());
         let mut restart = None;
         if let Some(error) = error.filter(|error| error.is(Cause::Overtaken)) {
             // It has shown none of their rows, and may start again with newer definitions.
             tables.clear();
-            restart = Box::pin(self.prepare_restart(error, is_to_be_trimmed)).await;
+            restart = Box::pin(self.prepare_restart(error, has_all_that_it_reads)).await;
         }
         Taken { epoch: self.epoch(), restart, tables: tables.into_values().collect(), guards }
     }
 
-    async fn prepare_restart(&self, error: &mut SqlError, is_to_be_trimmed: bool) -> Option<Leash> {
+    async fn prepare_restart(
+        &self,
+        error: &mut SqlError,
+        has_all_that_it_reads: bool,
+    ) -> Option<Leash> {
         if !self.follows_changes() {
             return None;
         }
-        let leash = self.next_leash(is_to_be_trimmed);
+        let leash = self.next_leash(has_all_that_it_reads);
         if leash.is_some() {
             self.move_on().await;
         }
@@ -315,7 +319,7 @@ impl<'a> Locking<'a> {
     ) -> SqlResult<Vec<usize>> {
         let first = &keys[..most.min(keys.len())];
         if self.leash == Leash::Held {
-            first.iter().try_for_each(|key| self.admits(table, key, strength).map(drop))?;
+            first.iter().try_for_each(|key| self.admit(table, key, strength))?;
         }
         let taken = match when_locked {
             WhenLocked::Skip if self.is_open(table) => {

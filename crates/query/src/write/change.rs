@@ -17,7 +17,8 @@ use super::writer::{Arrival, Writer, equalities};
 use super::{Affected, RowWrite, Size, Target};
 use crate::bisect::bisected;
 use crate::exec::{Statement, fetch};
-use crate::locks::{Changed, Grip, Leash, Locking, REMOVAL, REWRITE};
+use crate::locks::{Changed, Grip, Leash, Locking, REMOVAL, REWRITE, reads_unlocked_rows};
+use crate::reach::reach_of;
 use crate::scalar::{conjoin, is_exactly, may_change, pick, row_size};
 use crate::tables::{Overlaid, encoded_key, guard};
 
@@ -134,11 +135,9 @@ impl<'a> Writer<'a> {
         let mut found = self.statement.find(target, self.params, self.searched).await?;
         Size::check(found.rows.len())?;
         if let Some(locking) = locking.filter(|it| it.leash != Leash::Any) {
-            for row in std::mem::take(&mut found.rows) {
-                let key = encoded_key(self.table(), &row);
-                found.rows.extend(
-                    locking.admits(self.table(), &key, Strength::NoKeyUpdate)?.then_some(row),
-                );
+            for row in &found.rows {
+                let key = encoded_key(self.table(), row);
+                locking.admit(self.table(), &key, Strength::NoKeyUpdate)?;
             }
         }
         if let Some(locking) = locking.filter(|_| !found.rows.is_empty()) {
@@ -198,9 +197,9 @@ impl<'a> Writer<'a> {
         let is_rewritten = !changed.is_empty()
             && changed.values().all(Option::is_some)
             && !self.draft.saw_deletion;
-        if is_rewritten && locking.is_alone && self.write.reads_its_table_again() {
+        if is_rewritten && locking.is_alone && self.rereads_only(rows) {
             // Then its subqueries and joins see the change as well, and so `SET n = (SELECT n + 1 …)` loses nothing.
-            return Err(locking.start_again_trimmed());
+            return Err(locking.start_again_with_all_locked());
         } else if saw_move || !is_by_key && !changed.is_empty() {
             locking
                 .follow(table, (&keys, &mut changed), (Grip::Write(modes), mark))
@@ -212,6 +211,16 @@ impl<'a> Writer<'a> {
             locking.release(mark, gone.into_iter()).await;
         }
         Ok(changed)
+    }
+
+    /// Whether a join or a subquery reads its table again, and the statement reads nothing but these `rows` of that.
+    fn rereads_only(&self, rows: &[Row]) -> bool {
+        let (table, rel) = (self.table(), self.write.rows());
+        let [column] = table.key[..] else { return false };
+        let own = |row: &Row| (table.id, Some(key::shard_hash(&row[column])));
+        reads_unlocked_rows(rel, true)
+            && reach_of(rel, self.params, self.statement.catalog)
+                .is_subset(&rows.iter().map(own).collect())
     }
 
     /// `set`, without the columns that joins and subqueries have added to `row`. A subquery's failure

@@ -16,7 +16,6 @@ mod react;
 mod revise;
 mod writer;
 
-use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -593,14 +592,6 @@ impl RowWrite {
         | Action::Update { target: rows, .. }
         | Action::Delete { target: rows }) = &self.action;
         rows
-    }
-
-    /// Whether a join or a subquery reads the table whose rows it changes.
-    fn reads_its_table_again(&self) -> bool {
-        let is_own =
-            |rel: &Rel| matches!(rel, Rel::Table { table, .. } if *table == self.target.table.id);
-        let has_met = Cell::new(false);
-        self.rows().any(&|rel| is_own(rel) && has_met.replace(true))
     }
 
     fn on_conflict(&self) -> Option<&OnConflict> {
