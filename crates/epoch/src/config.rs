@@ -61,6 +61,8 @@ pub struct Naming {
     pub round: usize,
     /// One that gives no node more than this is made whole: beside other clients, and where there are none.
     pub whole: (usize, usize),
+    /// A lone statement with more ops than this goes by way of the disk, if it can, although it would fit in memory.
+    pub spooled: usize,
 }
 
 impl Default for Naming {
@@ -73,6 +75,7 @@ impl Default for Naming {
             small_table: 512 << 10,
             round: 2048,
             whole: (4096, 32 << 10),
+            spooled: usize::MAX,
         }
     }
 }

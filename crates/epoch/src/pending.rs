@@ -14,6 +14,10 @@ use crate::relay::HEARTBEAT;
 use crate::relay::messages::Parcel;
 use crate::{Gone, Outcome, Position, ShardId, Transaction, TransactionId};
 
+const LONGEST: Duration = Duration::from_secs(60);
+/// The sequencer gives such a write up far sooner, if its rounds stop coming.
+const LONGEST_IN_ROUNDS: Duration = Duration::from_secs(2 * 3600);
+
 /// A transaction that this node began.
 pub struct Pending {
     node: Arc<Node>,
@@ -40,7 +44,7 @@ impl Pending {
                 .in_rounds(rounds);
         let (sender, verdict) = oneshot::channel();
         node.undecided.lock().insert(id, sender);
-        let timeout = timeout.min(Duration::from_secs(60));
+        let timeout = timeout.min(if rounds > 1 { LONGEST_IN_ROUNDS } else { LONGEST });
         let transaction = Transaction { id, participants, deadline: node.clock() + timeout };
         Pending { node, transaction, give_up: Instant::now() + timeout, verdict, outcome: None }
     }
@@ -96,6 +100,10 @@ impl Pending {
 
 impl Drop for Pending {
     fn drop(&mut self) {
+        // The rounds that are prepared would keep their locks for a minute.
+        if self.transaction.id.is_round() && self.outcome.is_none() && self.verdict.is_empty() {
+            self.ask_for_abort();
+        }
         self.node.undecided.lock().remove(&self.transaction.id);
     }
 }

@@ -41,10 +41,12 @@ impl TransactionId {
     const MARK_MASK: u64 = (1 << 24) - 1;
     /// Above every node's id, so that no earlier release has set it.
     const IS_ROUND: u128 = 1 << 31;
-    /// Where a round's id has its number in one byte, and that of the last round in the next.
+    /// The same. It says that each of the next two numbers has twelve bits, and not eight.
+    const IS_LONG: u128 = 1 << 30;
+    /// Where a round's id has its number, and then that of the last round.
     const ROUND_SHIFT: u32 = 33;
     /// The most rounds that one write can have.
-    pub const MOST_ROUNDS: usize = 256;
+    pub const MOST_ROUNDS: usize = 2048;
 
     /// `mark` is that of the gateway's newest epoch.
     pub(crate) fn new(gateway: NodeId, is_staked: bool, mark: u64, random: [u64; 2]) -> Self {
@@ -65,14 +67,28 @@ impl TransactionId {
 
     /// The node that began it.
     pub(crate) fn gateway(self) -> NodeId {
-        NodeId((self.0 & !Self::IS_ROUND) as u32)
+        NodeId((self.0 & !(Self::IS_ROUND | Self::IS_LONG)) as u32)
     }
 
     /// Makes a new id that of the first of so many rounds.
     pub fn in_rounds(self, rounds: usize) -> Self {
-        let last = u8::try_from(rounds - 1).expect("a write has at most `MOST_ROUNDS`");
-        let rest = self.0 & !(0xffff << Self::ROUND_SHIFT) | Self::IS_ROUND;
-        if last == 0 { self } else { Self(rest | u128::from(last) << (Self::ROUND_SHIFT + 8)) }
+        assert!(rounds <= Self::MOST_ROUNDS, "a write has at most `MOST_ROUNDS`");
+        if rounds == 1 {
+            return self;
+        }
+        let id = Self(self.0 | Self::IS_ROUND | if rounds > 256 { Self::IS_LONG } else { 0 });
+        let (width, last) = (id.round_bits(), rounds as u128 - 1);
+        let rest = id.0 & !(((1 << (2 * width)) - 1) << Self::ROUND_SHIFT);
+        Self(rest | last << (Self::ROUND_SHIFT + width))
+    }
+
+    /// Whether its write has over 256 rounds.
+    pub fn is_long(self) -> bool {
+        self.is_round() && self.0 & Self::IS_LONG != 0
+    }
+
+    fn round_bits(self) -> u32 {
+        if self.is_long() { 12 } else { 8 * u32::from(self.is_round()) }
     }
 
     /// Whether its write has other rounds.
@@ -82,13 +98,14 @@ impl TransactionId {
 
     /// Those of all its write's rounds, in order. That is usually just itself.
     pub fn rounds(self) -> impl ExactSizeIterator<Item = TransactionId> {
-        let last = if self.is_round() { (self.0 >> (Self::ROUND_SHIFT + 8)) as u8 } else { 0 };
+        let width = self.round_bits();
+        let last = (self.0 >> (Self::ROUND_SHIFT + width)) as u16 & ((1 << width) - 1);
         (0..=last).map(move |round| Self(self.write().0 | u128::from(round) << Self::ROUND_SHIFT))
     }
 
     /// That of its write's first round, which stands for them all.
     pub(crate) fn write(self) -> Self {
-        if self.is_round() { Self(self.0 & !(0xff << Self::ROUND_SHIFT)) } else { self }
+        Self(self.0 & !(((1 << self.round_bits()) - 1) << Self::ROUND_SHIFT))
     }
 }
 

@@ -23,6 +23,8 @@ pub enum Bug {
     AckBeforeMajority,
     /// A write that spans shards goes to one shard after another.
     HalfWriteVisible,
+    /// Each round of a large write commits by itself.
+    RoundsCommitApart,
     /// A cached read takes no account of its session or token.
     SessionIgnored,
     /// Each step of maintenance starts three seconds late.
@@ -183,13 +185,14 @@ pub enum Bug {
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 84] = [
+    pub const ALL: [Bug; 85] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
         Bug::NettedRowCountedTwice,
         Bug::AckBeforeMajority,
         Bug::HalfWriteVisible,
+        Bug::RoundsCommitApart,
         Bug::SessionIgnored,
         Bug::MaintenanceDelayed,
         Bug::HeldWritesForgotten,
@@ -280,6 +283,7 @@ impl fmt::Display for Bug {
             Bug::NettedRowCountedTwice => "netted-row-counted-twice",
             Bug::AckBeforeMajority => "ack-before-majority",
             Bug::HalfWriteVisible => "half-write-visible",
+            Bug::RoundsCommitApart => "rounds-commit-apart",
             Bug::SessionIgnored => "session-ignored",
             Bug::MaintenanceDelayed => "maintenance-delayed",
             Bug::HeldWritesForgotten => "held-writes-forgotten",

@@ -24,8 +24,8 @@ use crate::cut::Cut;
 use crate::engine::{failed_op, is_outdated, serialization_failure};
 use crate::tables::{Later, Overlay, Stored};
 use crate::transaction::breaks_constraint;
-use crate::write::{Assurance, Draft};
-use crate::{Affected, Context, Engine, Isolation, Outcome, PreparedWrite};
+use crate::write::{Assurance, Deferrals, Draft, Pieces, did_not_fit, too_large};
+use crate::{Affected, Context, Engine, Isolation, Outcome, PreparedWrite, Transaction};
 
 /// Many upserts that all found no row lose to the first. The second time they find it, and then commute.
 const TRIES_WITHOUT_LOCKS: usize = 2;
@@ -114,6 +114,13 @@ impl Engine {
                 return Outcome::at(context.epoch, Err(error));
             }
             match self.try_without_locks((write, params), (&now, &mut tape), context).await {
+                Tried::Done(Outcome { result: Err(error), commit: None, .. })
+                    if did_not_fit(&error)
+                        && let Some(pieces) = write.in_pieces(&Deferrals::default(), true) =>
+                {
+                    return Box::pin(self.write_large(holder, (&pieces, params), now, context))
+                        .await;
+                }
                 Tried::Done(outcome) => return outcome,
                 Tried::Conflict(commit) => self.await_rival(commit, context).await,
                 Tried::NeedsLocks => break,
@@ -123,6 +130,34 @@ impl Engine {
             }
         }
         Box::pin(self.write_one_locked((write, params), (now, tape), context)).await
+    }
+
+    /// For a statement that is too large for memory. At first it keeps out only those who would write its rows, and only
+    /// once it commits. If one of them has come between, it starts again with its table locked.
+    async fn write_large(
+        &self,
+        mut transaction: Transaction,
+        (pieces, params): (&Pieces<'_>, &[Value]),
+        now: Value,
+        context: &mut Context<'_>,
+    ) -> Outcome<Affected> {
+        transaction.backdate(Some(now));
+        let (start, mut locks) =
+            (transaction.savepoint(), pieces.inserts() || pieces.changes_keys());
+        loop {
+            if let Err(error) = transaction.write_in_pieces((pieces, params), locks, context).await
+            {
+                // Its session binds a lone statement again after any refusal, if the catalog has changed.
+                return Outcome::at(context.epoch, Err(error));
+            }
+            if let Some(outcome) = transaction.commit_spools(locks, context).await {
+                return outcome.map(|count| Affected { count, rows: Vec::new() });
+            }
+            self.retries().increment();
+            transaction.rollback_to(start);
+            transaction.unlock_since(None);
+            locks = true;
+        }
     }
 
     /// Whether others let it write all the tables that it has to do with.
@@ -170,6 +205,12 @@ impl Engine {
         tape.drawn_at.take_if(|_| write.searches());
         let epoch = later.map_or(epoch, |later| later.or(epoch));
         let Draft { mut ops, counted, searched_parents, is_unchecked, .. } = match draft {
+            Ok(draft)
+                if draft.ops.len() > self.cluster().naming().spooled
+                    && write.in_pieces(&Deferrals::default(), true).is_some() =>
+            {
+                return Tried::Done(Outcome::at(epoch, Err(too_large())));
+            }
             Ok(draft) if !draft.needs_locks => draft,
             Err(error) if !breaks_constraint(&error) && !error.is(Cause::Overtaken) => {
                 return Tried::Done(Outcome::at(epoch, Err(error)));

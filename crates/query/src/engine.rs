@@ -70,6 +70,10 @@ impl<T> Outcome<T> {
     pub(crate) fn at(epoch: Epoch, result: SqlResult<T>) -> Self {
         Self { result, epoch, commit: None }
     }
+
+    pub(crate) fn map<U>(self, map: impl FnOnce(T) -> U) -> Outcome<U> {
+        Outcome { result: self.result.map(map), epoch: self.epoch, commit: self.commit }
+    }
 }
 
 /// Whether a drafted write failed only because the tables are no longer as it read them.

@@ -12,6 +12,7 @@ mod confirm;
 mod constraints;
 mod early;
 mod hold;
+mod large;
 mod read;
 mod write;
 
@@ -20,17 +21,18 @@ use std::sync::Arc;
 
 pub(crate) use confirm::breaks_constraint;
 pub use hold::Amended;
+pub(crate) use large::Spooler;
 use rustc_hash::FxHashSet;
 use tributary_epoch::Epoch;
 use tributary_schema::{Cache, TableId};
-use tributary_shard::{Disturbance, Expect, LockMark, Op, Verb};
+use tributary_shard::{Disturbance, Expect, LockMark, Op, Spooled, Verb};
 use tributary_value::{Row, SqlError, SqlResult, SqlState, Value, key};
 
 use self::confirm::Confirmation;
 use crate::ambient::clock;
 use crate::budget::Hold;
 use crate::locks::{Inherited, Locks, Taken};
-use crate::tables::{Edit, Evidence, Frozen, Lasting, Overlay};
+use crate::tables::{Edit, Evidence, Frozen, Lasting, Overlay, spooled};
 use crate::write::{Draft, Revisions, Size};
 use crate::{Context, Engine};
 
@@ -102,6 +104,8 @@ pub struct Transaction {
 /// What one statement adds to the commit.
 struct Step {
     ops: Vec<Op>,
+    /// Or else its ops, if they are [too many](large) for memory.
+    spool: Option<(Spooled, Option<Hold>)>,
     edits: Vec<Edit>,
     /// Whether it is an `INSERT`, `UPDATE`, `DELETE` or `TRUNCATE`.
     is_write: bool,
@@ -268,6 +272,14 @@ impl Transaction {
     }
 
     fn push(&mut self, draft: Draft, is_write: bool) -> SqlResult<()> {
+        // Spools come last in the commit, so a `TRUNCATE` could not follow one.
+        if draft
+            .edits
+            .iter()
+            .any(|it| matches!(it, Edit::Clear(id) if self.overlay.is_spooled(*id)))
+        {
+            return Err(spooled());
+        }
         let before = self.steps.last().map(|step| step.total).unwrap_or_default();
         let total = before.plus(draft.size().with_statement())?;
         // The overlay has a second copy of each row.
@@ -275,7 +287,7 @@ impl Transaction {
         holding.map_err(SqlError::refused)?;
         self.overlay.apply(&draft.edits);
         self.inherited.extend(draft.inherited.map(|row| (self.steps.len(), row)));
-        self.steps.push(Step { ops: draft.ops, edits: draft.edits, is_write, total });
+        self.steps.push(Step { ops: draft.ops, spool: None, edits: draft.edits, is_write, total });
         Ok(())
     }
 
@@ -294,7 +306,7 @@ impl Transaction {
         let edits = later.filter(|step| step.is_write).flat_map(|step| &step.edits);
         edits.filter_map(|edit| match edit {
             Edit::Row { table, key, .. } => Some((*table, Some(&key[..]))),
-            Edit::Clear(table) => Some((*table, None)),
+            Edit::Clear(table) | Edit::Spool(table) => Some((*table, None)),
             Edit::Hold(_) | Edit::Defer(_) => None,
         })
     }

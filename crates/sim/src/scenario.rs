@@ -128,6 +128,7 @@ impl Scenario {
         config.cluster.epochs.naming = Naming { noticed, listed, ..Naming::default() };
         if seed % 4 == 3 {
             config.cluster.epochs.naming = config.cluster.epochs.naming.in_rounds_of(1);
+            config.cluster.epochs.naming.spooled = if seed % 8 == 7 { 1 } else { usize::MAX };
         }
         config.thresholds.pull_patience = Duration::from_millis([0, 2, 40][seed as usize % 3]);
         if seed.is_multiple_of(7) {

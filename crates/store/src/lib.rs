@@ -17,6 +17,7 @@ mod memory;
 pub mod parcel;
 mod range;
 mod rocks;
+mod scratch;
 mod waiting;
 
 use std::collections::VecDeque;
@@ -31,6 +32,7 @@ pub use memory::MemoryStore;
 pub use parcel::{Packer, Pairs, ParcelId};
 pub use range::{KeyRange, successor};
 pub use rocks::RocksStore;
+pub use scratch::Scratch;
 pub use waiting::{Wait, Waits, disk_reads, need_thread, read_each, while_wanted, without_waiting};
 
 /// The length of the key prefix that filters are built on.
@@ -157,6 +159,11 @@ pub trait Store: Reader {
 
     /// Those that have been sealed, and not discarded.
     fn parcels(&self) -> Result<Vec<ParcelId>>;
+
+    /// New and empty. It may block. A store that has no disk gives memory.
+    fn scratch(&self) -> Result<Box<dyn Scratch>> {
+        Ok(Box::new(parking_lot::Mutex::new(Vec::new())))
+    }
 
     /// Whether all that it held when it was opened has been read since, and found sound.
     fn is_verified(&self) -> bool {

@@ -341,7 +341,8 @@ impl Inquest<'_> {
     /// Asks every shard what it holds, and then which of the open transactions it has committed.
     pub async fn rebuild(&self, basis: State, testimonies: Testimonies) -> Result<Rebuilt, String> {
         let shards = self.audit(&basis, Vec::new()).await?;
-        let doubts = shards.iter().flat_map(|it| &it.pending).flat_map(|(_, it)| it.rounds());
+        let writes = shards.iter().flat_map(|it| &it.pending).map(|(_, it)| (it.id.write(), it));
+        let doubts = BTreeMap::from_iter(writes).into_values().flat_map(|it| it.rounds());
         let doubts: BTreeMap<_, _> = doubts.map(|it| (it.id, it)).collect();
         let aborted = self.find_aborted(&basis.membership, doubts.keys().copied()).await;
         let outcomes = self.audit(&basis, doubts.into_values().collect()).await?;

@@ -24,7 +24,7 @@ use crate::{
 /// Bounds how long locks are held, even by a transaction whose deadline is absurd, as it may be if
 /// it was set before the whole cluster restarted.
 const LONGEST_OPEN: Duration = Duration::from_secs(10);
-/// The same for a round, which has to wait for all the later ones.
+/// The same for a write in rounds, counted from the latest that has come.
 const LONGEST_ROUND: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -63,6 +63,8 @@ struct Rounds {
     doomed: bool,
     /// Past its deadline, it can commit only at the moment at which it ceases to be held.
     is_late: bool,
+    /// When the last of those expires that are not held.
+    expires: Option<ClusterTime>,
 }
 
 /// What one epoch decides.
@@ -140,10 +142,12 @@ impl Transactions {
             let (write, is_held) =
                 (writes.entry(id.write()).or_default(), self.doubt.holds(&open.transaction));
             write.ready += usize::from(!is_held && open.all_voted());
-            write.doomed |= open.doomed || !is_held && now > open.expires;
+            write.doomed |= open.doomed;
+            write.expires = write.expires.max((!is_held).then_some(open.expires));
             write.is_late |= !is_held && now > open.transaction.deadline;
         }
         for (id, write) in &mut writes {
+            write.doomed |= write.expires.is_some_and(|expires| now > expires);
             write.doomed |= write.is_late && write.ready < id.rounds().len();
         }
         writes
@@ -160,7 +164,7 @@ impl Transactions {
             if is_held && !open.doomed {
                 return true;
             }
-            open.doomed |= now > open.expires;
+            open.doomed |= rounds.is_none() && now > open.expires;
             let is_lost = |stake: &Stake| stake.expected != catalog || verdicts.stake.is_some();
             open.doomed |= open.stake.as_ref().is_some_and(is_lost);
             let news = !open.aborted || !open.prepares.is_empty();
@@ -213,7 +217,16 @@ impl Transactions {
 
     /// Whether an epoch made at `now` would abort something for being late.
     pub fn any_expired(&self, now: ClusterTime) -> bool {
-        self.abortable().any(|open| now > open.expires)
+        let mut writes = BTreeMap::<_, ClusterTime>::new();
+        for open in self.abortable() {
+            if open.transaction.id.is_round() {
+                let expires = writes.entry(open.transaction.id.write()).or_default();
+                *expires = open.expires.max(*expires);
+            } else if now > open.expires {
+                return true;
+            }
+        }
+        writes.into_values().any(|expires| now > expires)
     }
 
     /// Whether one that can commit soon would change the catalog of this version.

@@ -16,6 +16,11 @@ pub async fn start(seed: u64) -> (Network, Vec<Node>) {
 
 /// The same for up to five nodes.
 pub async fn start_with(seed: u64, init: Init) -> (Network, Vec<Node>) {
+    start_tuned(seed, init, |_| {}).await
+}
+
+/// The same, with each node's configuration changed.
+pub async fn start_tuned(seed: u64, init: Init, tune: fn(&mut Config)) -> (Network, Vec<Node>) {
     let network = Network::new(seed);
     let jitter = Duration::from_millis(3);
     network.set_conditions(Conditions { jitter, ..Conditions::default() });
@@ -25,6 +30,7 @@ pub async fn start_with(seed: u64, init: Init) -> (Network, Vec<Node>) {
         let mut config = Config::default();
         config.gateway.max_staleness = Duration::MAX;
         config.cluster.join = vec!["a:1".into()];
+        tune(&mut config);
         let (store, log) = (Arc::new(MemoryStore::new()), Arc::new(MemoryLog::new()));
         host.run(Node::start(host.clone(), store, log, config))
     });

@@ -17,6 +17,7 @@ mod effects;
 mod endings;
 mod history;
 mod keys;
+mod large;
 mod locks;
 mod lone;
 mod losses;

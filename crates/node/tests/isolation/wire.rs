@@ -11,8 +11,8 @@ pub type Answer = Result<Vec<String>, String>;
 trait Stream: AsyncRead + AsyncWrite + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Unpin> Stream for T {}
 
-/// With the key that cancels its statements.
-pub struct Connection(Box<dyn Stream>, Vec<u8>);
+/// With the key that cancels its statements, and the last tag.
+pub struct Connection(Box<dyn Stream>, Vec<u8>, String);
 
 impl Connection {
     pub async fn to(node: &Node) -> Self {
@@ -37,7 +37,7 @@ impl Connection {
         let body = format!("\0\x03\0\0user\0{user}\0\0");
         let length = (body.len() as u32 + 4).to_be_bytes();
         stream.write_all(&[&length, body.as_bytes()].concat()).await.unwrap();
-        let mut connection = Self(stream, Vec::new());
+        let mut connection = Self(stream, Vec::new(), String::new());
         connection.receive(b"Z").await.unwrap();
         connection
     }
@@ -50,6 +50,11 @@ impl Connection {
 
     pub async fn ok(&mut self, sql: &str) -> Vec<String> {
         self.query(sql).await.unwrap_or_else(|error| panic!("{sql}: {error}"))
+    }
+
+    /// The tag of a simple query.
+    pub async fn tag(&mut self, sql: &str) -> Result<String, String> {
+        self.query(sql).await.map(|_| std::mem::take(&mut self.2))
     }
 
     /// A `COPY … FROM STDIN`, with its data.
@@ -127,6 +132,7 @@ impl Connection {
             self.0.read_exact(&mut body).await.unwrap();
             match kind {
                 b'D' => rows.push(fields(&body[2..]).join("|")),
+                b'C' => self.2 = String::from_utf8_lossy(&body[..body.len() - 1]).into_owned(),
                 b'K' => self.1 = body,
                 b'E' => {
                     let text = String::from_utf8_lossy(&body).into_owned();

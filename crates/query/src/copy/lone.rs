@@ -32,18 +32,18 @@ impl Lone {
         Self { drawn_at, ..Self::default() }
     }
 
-    /// Fails as soon as they are too many for one write.
-    pub fn add(&mut self, mut rows: Run) -> SqlResult<()> {
+    /// Fails as soon as they are too many for memory, and then leaves them.
+    pub fn add(&mut self, rows: &mut Run) -> SqlResult<()> {
         let bytes = rows.iter().map(|(_, row)| row_size(row)).sum();
         self.size = self.size.plus(Size::new(rows.len(), bytes))?;
         match self.runs.last_mut() {
             Some((run, total))
                 if run.len() + rows.len() <= RUN_ROWS && *total + bytes <= RUN_BYTES =>
             {
-                run.append(&mut rows);
+                run.append(rows);
                 *total += bytes;
             }
-            _ => self.runs.push((rows, bytes)),
+            _ => self.runs.push((std::mem::take(rows), bytes)),
         }
         Ok(())
     }

@@ -1,5 +1,5 @@
 //! `COPY`. Without a transaction its rows commit in batches, which a session has to ask for. In one
-//! they are buffered. One that may turn out to be its whole transaction [keeps them back](lone), and then locks no rows.
+//! they are buffered, [on the disk](overflow) if need be. One that may turn out to be its whole transaction [keeps them back](lone), and then locks no rows.
 //!
 //! Invariant: once rows have been loaded, no error says `40001`, which would invite a retry.
 
@@ -7,6 +7,7 @@ mod checked;
 mod load;
 mod lone;
 mod out;
+mod overflow;
 mod split;
 
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use checked::CheckedLoader;
 use load::Loader;
 use lone::Lone;
 pub use out::{CopyOut, Outlet};
+use overflow::Overflow;
 use split::{Record, Splitter, malformed};
 use tokio::time::Duration;
 use tributary_schema::{Action, Catalog, CopyFormat, CopyFrom, Mutation, Rel};
@@ -25,8 +27,8 @@ use tributary_value::{Expr, Meter, Row, Scope, SqlError, SqlResult, SqlState, Va
 
 use crate::ambient::{Ambience, Draws, Tape, clock};
 use crate::scalar::row_size;
-use crate::write::Target;
-use crate::{Context, Engine, Outcome, PreparedWrite, Transaction};
+use crate::write::{Target, did_not_fit};
+use crate::{Context, Engine, Outcome, PreparedWrite, Savepoint, Transaction};
 
 /// How many rows are parsed before they are passed on, and other tasks get a turn.
 const RUN_ROWS: usize = 1024;
@@ -51,6 +53,10 @@ pub struct CopyIn {
     checked: Option<CheckedLoader>,
     /// It takes them instead of the transaction.
     lone: Option<Lone>,
+    /// It takes them instead of either, once they are too many for memory.
+    overflow: Option<Overflow>,
+    /// Where that transaction was before the first.
+    start: Option<Savepoint>,
     /// Whether no statement follows in that transaction.
     is_last: bool,
     commit: Option<Commit>,
@@ -89,6 +95,8 @@ impl Engine {
             copy,
             catalog,
             lone: None,
+            overflow: None,
+            start: None,
             is_last: false,
             commit: None,
             buffered: 0,
@@ -175,10 +183,11 @@ impl CopyIn {
             // The loss of its table's lock must not fail it now.
             transaction.unlock_since(None);
         }
-        for rows in lone.into_runs().take_while(|_| self.commit.is_none()) {
+        let is_owed = self.commit.is_none();
+        for rows in lone.into_runs().take_while(|_| is_owed) {
             context.epoch = context.epoch.max(self.engine.cluster().floor());
             context.deadline.allow(RUN_TIME);
-            buffer(&self.copy, &rows, transaction, context).await?;
+            self.keep(rows, transaction, context).await?;
         }
         Ok(())
     }
@@ -191,7 +200,13 @@ impl CopyIn {
         match (transaction, &mut self.checked) {
             (Some(transaction), _) => {
                 context.deadline.allow(RUN_TIME);
-                Ok(transaction.set_constraints(None, context).await?)
+                if let Err(error) = transaction.set_constraints(None, context).await {
+                    Box::pin(self.overflow(error.into(), Vec::new(), transaction, context)).await?;
+                }
+                match self.overflow.take() {
+                    Some(overflow) => Ok(Box::pin(overflow.finish(transaction, context)).await?),
+                    None => Ok(()),
+                }
             }
             (None, Some(checked)) => checked.send((&self.engine, &self.copy), context).await,
             (None, None) => self.loader.send_rest(context).await,
@@ -267,10 +282,7 @@ impl CopyIn {
             match (transaction.as_deref_mut(), &mut self.checked) {
                 (Some(transaction), _) => {
                     self.buffered += rows.len() as u64;
-                    match &mut self.lone {
-                        Some(lone) => lone.add(rows)?,
-                        None => buffer(&self.copy, &rows, transaction, &mut context).await?,
-                    }
+                    self.keep(rows, transaction, &mut context).await?;
                 }
                 (None, Some(checked)) => {
                     if checked.add(rows) {
@@ -284,6 +296,49 @@ impl CopyIn {
             }
             tokio::task::yield_now().await;
         }
+    }
+
+    /// Keeps rows until their transaction commits.
+    async fn keep(
+        &mut self,
+        mut rows: Vec<(u64, Row)>,
+        transaction: &mut Transaction,
+        context: &mut Context<'_>,
+    ) -> Result<(), Fault> {
+        self.start.get_or_insert_with(|| transaction.savepoint());
+        let kept = match (&mut self.overflow, &mut self.lone) {
+            (Some(overflow), _) => {
+                let rows = Vec::from_iter(rows.into_iter().map(|(_, row)| row));
+                return Ok(overflow.add(rows, transaction, context).await?);
+            }
+            (None, Some(lone)) => lone.add(&mut rows).map_err(Fault::from),
+            (None, None) => buffer(&self.copy, &rows, transaction, context).await,
+        };
+        match kept {
+            Err(fault) => Box::pin(self.overflow(fault, rows, transaction, context)).await,
+            Ok(()) => Ok(()),
+        }
+    }
+
+    /// If the `fault` is that they are too many: moves all rows so far to the disk, and then these.
+    async fn overflow(
+        &mut self,
+        fault: Fault,
+        rows: Vec<(u64, Row)>,
+        transaction: &mut Transaction,
+        context: &mut Context<'_>,
+    ) -> Result<(), Fault> {
+        let Some(start) = self.start.filter(|_| did_not_fit(&fault.error)) else {
+            return Err(fault);
+        };
+        let earlier = match self.lone.take() {
+            Some(lone) => lone.into_runs().flatten().map(|(_, row)| row).collect(),
+            None => transaction.take_back_rows(start, self.copy.table),
+        };
+        let write = insertion(&self.copy, Vec::new(), context.catalog)?;
+        let Some(overflow) = Overflow::new(write, transaction)? else { return Err(fault) };
+        let rows = earlier.into_iter().chain(rows.into_iter().map(|(_, row)| row)).collect();
+        Ok(self.overflow.insert(overflow).add(rows, transaction, context).await?)
     }
 
     /// The fields of the next records, each with its line, and whether more may have arrived.
@@ -374,6 +429,16 @@ async fn insert(
     context: &mut Context<'_>,
 ) -> SqlResult<()> {
     let rows = rows.iter().map(|(_, row)| row.iter().cloned().map(Expr::Const).collect()).collect();
+    let write = insertion(copy, rows, context.catalog)?;
+    transaction.lock_tables(&write.table_locks(), context).await?;
+    transaction.write_whole(&write, &[], Tape::default(), context).await.map(drop)
+}
+
+fn insertion(
+    copy: &CopyFrom,
+    rows: Vec<Vec<Expr>>,
+    catalog: &Catalog,
+) -> SqlResult<Arc<PreparedWrite>> {
     let action =
         Action::Insert { rows: Rel::Values { rows, width: copy.row.len() }, on_conflict: None };
     let mutation = Mutation {
@@ -383,7 +448,5 @@ async fn insert(
         returning: Vec::new(),
         locks: false,
     };
-    let write = PreparedWrite::part_of_copy(mutation, context.catalog)?;
-    transaction.lock_tables(&write.table_locks(), context).await?;
-    transaction.write(&write, &[], context).await.map(drop)
+    PreparedWrite::part_of_copy(mutation, catalog)
 }

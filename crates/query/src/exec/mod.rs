@@ -37,8 +37,8 @@ use rustc_hash::FxHashSet;
 pub(crate) use shortlist::Shortlists;
 use tributary_schema::{Catalog, Rel};
 use tributary_value::{
-    AmbientCall, Direction, Expr, Meter, Row, Scope, SqlError, SqlResult, SqlState, Value, key,
-    meter, row,
+    AmbientCall, ArrayOp, Direction, Expr, Function, Meter, Row, Scope, SqlError, SqlResult,
+    SqlState, Value, key, meter, row,
 };
 
 use crate::Deadline;
@@ -484,6 +484,13 @@ impl<'a, 'e> Operator<'a, 'e> {
     }
 
     fn unnest(self, array: &Expr) -> SqlResult<Batches<'a>> {
+        if let Some(numbers) = self.series(array)? {
+            let batch = move |rows: Vec<Row>| async move {
+                self.statement().pace(rows.len()).await.map(|()| rows)
+            };
+            let rows = stream::iter(numbers.map(|it| vec![Value::Int(it)]));
+            return Ok(rows.chunks(BATCH_ROWS).then(batch).boxed());
+        }
         let Value::Array(elements) = self.eval(array, &[])? else {
             return Ok(stream::empty().boxed());
         };
@@ -497,6 +504,23 @@ impl<'a, 'e> Operator<'a, 'e> {
             async move { self.statement().pace(rows.len()).await.map(|()| rows) }
         };
         Ok(starts.then(batch).boxed())
+    }
+
+    /// The numbers of a `generate_series`, which may be more than an array holds.
+    fn series(self, array: &Expr) -> SqlResult<Option<impl Iterator<Item = i64> + use<>>> {
+        let Expr::Call(Function::Array(ArrayOp::Series), args) = array else { return Ok(None) };
+        if array.is_volatile() {
+            return Ok(None);
+        }
+        let (first, last, step) = match self.eval_all(args, &[])?[..] {
+            [Value::Int(first), Value::Int(last)] => (first, last, 1),
+            [Value::Int(first), Value::Int(last), Value::Int(step)] if step != 0 => {
+                (first, last, step)
+            }
+            _ => return Ok(None),
+        };
+        let all = std::iter::successors(Some(first), move |it| it.checked_add(step));
+        Ok(Some(all.take_while(move |it| it.cmp(&last) != step.cmp(&0))))
     }
 
     fn distinct(self, input: Batches<'a>, on: &'a [Expr]) -> Batches<'a> {

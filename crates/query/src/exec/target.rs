@@ -17,16 +17,31 @@ pub(crate) struct Found<'e> {
 }
 
 impl Statement<'_> {
+    /// All rows of `rel`, or at least `enough`.
+    pub async fn first_rows(
+        &self,
+        rel: &Rel,
+        params: &[Value],
+        tables: &dyn Tables,
+        enough: usize,
+    ) -> SqlResult<Vec<Row>> {
+        let (execution, scope) = (self.prepare(rel, false, params, tables)?, Scope::default());
+        let operator = execution.operator(&scope);
+        operator.collect(operator.run(&execution.plan, &[]), enough).await
+    }
+
+    /// It stops once it has `enough`.
     pub async fn find<'e>(
         &'e self,
         target: &Rel,
         params: &[Value],
         tables: &'e dyn Tables,
+        enough: usize,
     ) -> SqlResult<Found<'e>> {
         let execution = self.prepare(target, self.locking().is_some(), params, tables)?;
         let scope = Scope::default();
         let operator = execution.operator(&scope);
-        let rows = operator.collect(operator.run(&execution.plan, &[]), usize::MAX).await?;
+        let rows = operator.collect(operator.run(&execution.plan, &[]), enough).await?;
         Ok(Found { execution, rows })
     }
 }

@@ -29,7 +29,7 @@ pub(crate) use takeover::Inherited;
 use tributary_epoch::Epoch;
 use tributary_schema::{Catalog, TableId};
 use tributary_shard::{
-    Held, LockError, LockMark, LockName, Locker, Op, Released, Shards, Want, Written,
+    Held, LockError, LockMark, LockName, Locker, Op, Released, Shards, Spools, Want, Written,
 };
 use tributary_value::SqlResult;
 pub(crate) use wait::Wait;
@@ -143,6 +143,18 @@ impl Locks {
         if let Ok(written) = &written {
             self.moves.record(moves, written);
         }
+        shield.keep_for(written.as_ref().ok());
+        written
+    }
+
+    /// The same for [`Locker::write_spools`]. Nobody can follow the rows that it moves.
+    pub(crate) async fn write_spools(
+        &self,
+        spools: &Spools<'_>,
+        deadline: &Deadline,
+    ) -> Result<Written, Held> {
+        let shield = deadline.shield();
+        let written = self.locker.write_spools(spools, deadline.at()).await;
         shield.keep_for(written.as_ref().ok());
         written
     }

@@ -16,6 +16,8 @@ use super::Page;
 pub(super) struct Layer {
     /// Whether nothing below shows through.
     pub opaque: bool,
+    /// Whether it cannot be read at all.
+    pub is_spooled: bool,
     /// `None` if it was deleted.
     rows: BTreeMap<Vec<u8>, Option<Row>>,
     orders: Mutex<Vec<Order>>,
@@ -50,13 +52,17 @@ impl Order {
 
 impl Clone for Layer {
     fn clone(&self) -> Self {
-        Self { opaque: self.opaque, rows: self.rows.clone(), orders: Mutex::default() }
+        Self { rows: self.rows.clone(), orders: Mutex::default(), ..*self }
     }
 }
 
 impl Layer {
     pub fn cleared() -> Self {
         Self { opaque: true, ..Self::default() }
+    }
+
+    pub fn spooled() -> Self {
+        Self { is_spooled: true, ..Self::cleared() }
     }
 
     pub fn write(&mut self, key: Vec<u8>, row: Option<Row>) {

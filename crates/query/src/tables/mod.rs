@@ -20,7 +20,7 @@ use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 pub(crate) use lasting::{Lasting, Outlasted};
 pub use memory::MemoryTables;
-pub(crate) use overlay::{Edit, Overlaid, Overlay};
+pub(crate) use overlay::{Edit, Overlaid, Overlay, spooled};
 use rustc_hash::FxHashSet;
 pub(crate) use stored::{Later, ReadCounters, Stored};
 use tributary_schema::Blob;

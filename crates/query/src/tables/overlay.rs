@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tributary_schema::{Ordering, SourceId, Table, TableId};
 use tributary_shard::KeyRange;
-use tributary_value::{Row, Scope, SqlResult, Value, key};
+use tributary_value::{Row, Scope, SqlError, SqlResult, SqlState, Value, key};
 
 use super::layer::Layer;
 use super::narrowed::Narrowed;
@@ -26,6 +26,8 @@ pub(crate) enum Edit {
         row: Option<Row>,
     },
     Clear(TableId),
+    /// What it has done to this table is on the disk, and cannot be read.
+    Spool(TableId),
     /// Nobody else writes this table from now on. It is as the shards have it.
     Hold(Arc<Table>),
     Defer(Deferral),
@@ -34,7 +36,7 @@ pub(crate) enum Edit {
 impl Edit {
     pub fn table(&self) -> Option<TableId> {
         match self {
-            Edit::Row { table, .. } | Edit::Clear(table) => Some(*table),
+            Edit::Row { table, .. } | Edit::Clear(table) | Edit::Spool(table) => Some(*table),
             Edit::Hold(table) => Some(table.id),
             Edit::Defer(_) => None,
         }
@@ -58,6 +60,7 @@ impl Overlay {
                 Edit::Clear(table) => {
                     self.tables.insert(table, Layer::cleared());
                 }
+                Edit::Spool(table) => _ = self.tables.insert(table, Layer::spooled()),
                 Edit::Hold(table) => _ = self.held.insert(table.id, table),
                 Edit::Defer(deferral) => self.deferrals.apply(deferral),
             }
@@ -76,6 +79,10 @@ impl Overlay {
         self.tables.contains_key(&table)
     }
 
+    pub fn is_spooled(&self, table: TableId) -> bool {
+        self.tables.get(&table).is_some_and(|layer| layer.is_spooled)
+    }
+
     /// Whether the row with this key has been written.
     pub fn hides(&self, table: TableId, key: &[u8]) -> bool {
         self.tables.get(&table).is_some_and(|layer| layer.hides(key))
@@ -84,6 +91,12 @@ impl Overlay {
     pub fn holds_any(&self) -> bool {
         !self.held.is_empty()
     }
+}
+
+/// For a statement that needs the rows of a table that is [spooled](Edit::Spool).
+pub(crate) fn spooled() -> SqlError {
+    let message = "the transaction has written too much of a table to read it again";
+    SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).with_hint("Commit first.")
 }
 
 pub(crate) struct Overlaid<'a> {
@@ -144,6 +157,9 @@ impl Tables for Overlaid<'_> {
         let Some(layer) = self.overlay.tables.get(&selection.table.id) else {
             return self.base.scan(selection);
         };
+        if layer.is_spooled {
+            return stream::iter([Err(spooled())]).boxed();
+        }
         let own = layer.rows().map(|row| selected(&selection, row));
         let own = stream::iter([own.filter_map(Result::transpose).collect()]);
         if layer.opaque {
@@ -167,6 +183,7 @@ impl Tables for Overlaid<'_> {
         };
         async move {
             let mut pages = match layer.opaque {
+                true if layer.is_spooled => return Err(spooled()),
                 true => ranges.iter().map(|_| Page::default()).collect(),
                 false => self.base.lookup(&selection.with_key(), order, ranges).await?,
             };
@@ -201,6 +218,7 @@ impl Tables for Overlaid<'_> {
         };
         async move {
             let mut pages = match layer.opaque {
+                true if layer.is_spooled => return Err(spooled()),
                 true => ranges.iter().map(|_| Page::default()).collect(),
                 false => self.base.search(selection, index, ranges).await?,
             };

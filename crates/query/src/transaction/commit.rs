@@ -20,6 +20,9 @@ impl Transaction {
         if self.locks.is_none() {
             return Outcome::at(context.epoch, Ok(()));
         }
+        if self.spools().next().is_some() {
+            return self.commit_spools(true, context).await.expect("it waits").map(drop);
+        }
         // The context has the catalog of the snapshot, if there is one.
         let catalog = &self.engine.cluster().catalog();
         let written = match self.final_ops(catalog, context).await {

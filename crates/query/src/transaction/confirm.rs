@@ -166,7 +166,7 @@ fn names_former_key(error: &SqlError, old: &Catalog, new: &Catalog) -> bool {
 fn written(draft: &Draft) -> BTreeMap<(TableId, &[u8]), &Option<Row>> {
     let rows = draft.edits.iter().filter_map(|edit| match edit {
         Edit::Row { table, key, row, .. } => Some(((*table, &key[..]), row)),
-        Edit::Clear(_) | Edit::Hold(_) | Edit::Defer(_) => None,
+        Edit::Clear(_) | Edit::Spool(_) | Edit::Hold(_) | Edit::Defer(_) => None,
     });
     rows.collect()
 }

@@ -60,6 +60,7 @@ impl Transaction {
     pub fn tables(&self) -> impl Iterator<Item = TableId> {
         self.own_ops()
             .map(|op| op.table)
+            .chain(self.spools().flat_map(|it| it.tables()).map(|(table, _)| table))
             .chain(self.tables_owed())
             .chain(self.revisions.tables_locked())
     }
@@ -73,6 +74,7 @@ impl Transaction {
         epoch: Epoch,
     ) -> SqlResult<()> {
         self.revisions.check_overlay(&self.overlay, catalog)?;
+        self.check_has_no_spools()?;
         let mut draft = Draft::default();
         for table in tables {
             // Rows that it computed from an outdated snapshot would overwrite others' writes.
@@ -115,7 +117,7 @@ impl Transaction {
                     Op::new(table, Verb::Put { key, row: row.clone() })
                 }
                 Edit::Clear(_) => delete_all(table),
-                Edit::Hold(_) | Edit::Defer(_) => continue,
+                Edit::Spool(_) | Edit::Hold(_) | Edit::Defer(_) => continue,
             };
             draft.ops.push(Op { revision: LEASED, ..op });
         }
@@ -213,7 +215,7 @@ impl Transaction {
         (current, next): (&Arc<Catalog>, &Catalog),
         context: &mut Context<'_>,
     ) -> Outcome<Amended> {
-        let checked = self.check_deferred(context).await;
+        let checked = self.check_deferred(context).await.and(self.check_has_no_spools());
         let epoch = context.epoch;
         if let Err(error) = checked {
             return Outcome::at(epoch, Err(error));

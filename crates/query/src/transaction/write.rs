@@ -12,7 +12,7 @@ use crate::ambient::{Ambience, Tape};
 use crate::cut::Cut;
 use crate::locks::{Leash, Locking};
 use crate::tables::{Evidence, Tables, Witness};
-use crate::write::{Assurance, Draft, Schedule};
+use crate::write::{Assurance, Draft, Schedule, did_not_fit};
 use crate::{Affected, Context, PreparedWrite};
 
 /// Foreign keys lead a statement to its children in no one order, so two can deadlock. Then one gives up its own
@@ -52,6 +52,28 @@ impl Transaction {
 
     /// The same for one that has been evaluated before, and is to keep the values that it drew.
     pub(crate) async fn write_with(
+        &mut self,
+        write: &PreparedWrite,
+        params: &[Value],
+        tape: Tape,
+        context: &mut Context<'_>,
+    ) -> SqlResult<Affected> {
+        let before = self.savepoint();
+        match self.write_whole(write, params, tape, context).await {
+            Err(error)
+                if did_not_fit(&error)
+                    && let Some(pieces) = self.in_pieces(write) =>
+            {
+                self.unlock_since(Some(before));
+                let count = self.write_in_pieces((&pieces, params), true, context).await?;
+                Ok(Affected { count, rows: Vec::new() })
+            }
+            affected => affected,
+        }
+    }
+
+    /// The same, unless it is too large for memory.
+    pub(crate) async fn write_whole(
         &mut self,
         write: &PreparedWrite,
         params: &[Value],

@@ -14,7 +14,7 @@ use super::direct::resolve_set;
 use super::draft::{Assurance, Draft};
 use super::enforce::{Changes, Views};
 use super::writer::{Arrival, Writer, equalities};
-use super::{Affected, RowWrite, Size, Target};
+use super::{Affected, MAX_OPS, RowWrite, Size, Target};
 use crate::bisect::bisected;
 use crate::exec::{Statement, fetch};
 use crate::locks::{Changed, Grip, Leash, Locking, REMOVAL, REWRITE, reads_unlocked_rows};
@@ -83,7 +83,16 @@ impl<'a> Writer<'a> {
         target: &Rel,
         set: Option<&[(usize, Expr)]>,
     ) -> SqlResult<()> {
-        let (table, rows) = (self.table(), Box::pin(self.find(target, set)).await?);
+        let rows = Box::pin(self.find(target, set)).await?;
+        self.change_found(rows, set).await
+    }
+
+    pub async fn change_found(
+        &mut self,
+        rows: Vec<Row>,
+        set: Option<&[(usize, Expr)]>,
+    ) -> SqlResult<()> {
+        let table = self.table();
         let filter = self.write.filter.as_ref().map(|f| self.statement.resolve(f, self.params));
         let filter = filter.transpose()?;
         if rows.is_empty() {
@@ -98,8 +107,8 @@ impl<'a> Writer<'a> {
             false => (filter, BTreeSet::new()),
         });
         let is_whole = filter.as_ref().is_some_and(|(_, pinned)| pinned.is_empty());
-        let optional = is_whole && rows.len() > FEW_ROWS && !self.is_guarded() && !self.is_linked();
-        let (width, is_small) = (table.columns.len(), rows.len() <= FEW_ROWS);
+        let (width, is_small) = (table.columns.len(), rows.len() <= FEW_ROWS && !self.is_piece);
+        let optional = is_whole && !is_small && !self.is_guarded() && !self.is_linked();
         // No op carries long assignments, so they need not be copied for each row. Without a filter, it is swapped.
         let long = set.filter(|set| is_long(set)).map(|set| self.for_all_rows(set)).transpose()?;
         let (filter, mut arrivals) = (filter.filter(|_| long.is_none()), Vec::new());
@@ -132,7 +141,8 @@ impl<'a> Writer<'a> {
         {
             return self.find_by_key(locking, set).await.map(Vec::from_iter);
         }
-        let mut found = self.statement.find(target, self.params, self.searched).await?;
+        let mut found =
+            self.statement.find(target, self.params, self.searched, MAX_OPS + 1).await?;
         Size::check(found.rows.len())?;
         if let Some(locking) = locking.filter(|it| it.leash != Leash::Any) {
             for row in &found.rows {

@@ -12,6 +12,7 @@ mod enforce;
 mod insert;
 mod keyed;
 mod link;
+mod pieces;
 mod react;
 mod revise;
 mod writer;
@@ -26,6 +27,7 @@ use direct::is_portable;
 pub(crate) use draft::{Assurance, Draft};
 pub(crate) use enforce::{Enforcer, Views};
 pub(crate) use link::Link;
+pub(crate) use pieces::Pieces;
 pub(crate) use revise::Revisions;
 use tributary_schema::{
     Action, Catalog, Mutation, OnConflict, Rel, SourceId, Table, TableId, TableMode, Unique, Upsert,
@@ -40,10 +42,10 @@ use crate::locks::reads_unlocked_rows;
 use crate::plan::{self, fixed_value};
 use crate::reach::{Reach, given, reach_of};
 use crate::scalar::{conjuncts, pick, row_size};
-use crate::tables::{encoded_key, table_of};
+use crate::tables::{encoded_key, spooled, table_of};
 
-/// The most ops, and about the most bytes of rows, in one write.
-const MAX_OPS: usize = 250_000;
+/// The most ops, and about the most bytes of rows, that one write keeps in memory. More go in [`pieces`].
+pub(crate) const MAX_OPS: usize = 250_000;
 /// Room for the largest row and more. Every replica holds a write whole, in one entry of its log.
 const MAX_BYTES: usize = 96 << 20;
 /// For a new row's key, once it is encoded. The store keeps whole keys in memory, for each of its files.
@@ -113,6 +115,21 @@ pub(crate) struct Size {
     expected: usize,
 }
 
+pub(crate) fn too_large() -> SqlError {
+    let limits = format!("Such a write may hold {MAX_OPS} rows and {} MiB.", MAX_BYTES >> 20);
+    SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the write is too large")
+        .with_detail(limits)
+        .with_hint(
+            "Split it up, or load rows with COPY outside a transaction, \
+             after SET tributary.copy_in_batches = on.",
+        )
+}
+
+/// Whether a statement that has failed so might do better in [`pieces`].
+pub(crate) fn did_not_fit(error: &SqlError) -> bool {
+    *error == too_large() || *error == spooled() || error.state == SqlState::OUT_OF_MEMORY
+}
+
 impl Size {
     pub fn new(ops: usize, bytes: usize) -> Size {
         Size { ops, bytes, expected: 0 }
@@ -129,16 +146,8 @@ impl Size {
             bytes: self.bytes + other.bytes,
             expected: self.expected + other.expected,
         };
-        if sum.ops <= MAX_OPS && sum.bytes.max(sum.expected) <= MAX_BYTES {
-            return Ok(sum);
-        }
-        let limits = format!("One write may hold {MAX_OPS} rows and {} MiB.", MAX_BYTES >> 20);
-        Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the write is too large")
-            .with_detail(limits)
-            .with_hint(
-                "Split it up, or load rows with COPY outside a transaction, \
-                 after SET tributary.copy_in_batches = on.",
-            ))
+        let fits = sum.ops <= MAX_OPS && sum.bytes.max(sum.expected) <= MAX_BYTES;
+        if fits { Ok(sum) } else { Err(too_large()) }
     }
 
     /// Roughly what it takes in memory.
@@ -241,6 +250,11 @@ impl Target {
             }
         }
         linked
+    }
+
+    /// Its own, and those of its claims.
+    pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
+        [&self.table].into_iter().chain(&self.claims)
     }
 
     pub fn uniques(&self) -> impl Iterator<Item = (&Unique, &Arc<Table>)> {

@@ -53,6 +53,21 @@ impl Revisions {
         Ok(())
     }
 
+    /// Fails unless ops for these revisions of these tables can all be carried over to `catalog`.
+    pub fn check_tables(
+        &self,
+        mut used: impl Iterator<Item = (TableId, u32)>,
+        catalog: &Catalog,
+    ) -> SqlResult<()> {
+        if used
+            .any(|(id, it)| !catalog.tables.contains_key(&id) || catalog.is_rewritten_since(id, it))
+        {
+            let detail = "A table that the transaction used has been altered or locked.";
+            return Err(serialization_failure().with_detail(detail));
+        }
+        Ok(())
+    }
+
     /// Makes `ops` fit `catalog`, or fails.
     ///
     /// Only the upkeep of a dropped `UNIQUE` can be left out. A guard on its claims stood for rows

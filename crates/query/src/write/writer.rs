@@ -13,7 +13,7 @@ use tributary_value::{Cause, Expr, Row, Scope, SqlResult, Value, key};
 use super::draft::{Assurance, Draft};
 use super::enforce::Views;
 use super::link::rows_having;
-use super::{RowWrite, Size, check_key};
+use super::{MAX_OPS, RowWrite, Size, check_key};
 use crate::exec::{Statement, fetch};
 use crate::locks::{Locking, REMOVAL};
 use crate::scalar::{conjoin, is_value, pick, row_size};
@@ -31,6 +31,8 @@ pub(super) struct Writer<'a> {
     /// Where it learns whether keys are taken.
     pub tables: &'a Overlaid<'a>,
     pub assurance: Assurance,
+    /// Whether it has only a [piece](super::pieces) of its statement's rows.
+    pub is_piece: bool,
     /// The rows that it has fetched or written, by encoded key.
     pub known: BTreeMap<(TableId, Vec<u8>), Option<Row>>,
     /// The values that it has given up and that other rows may have too, by claims table and encoding.
@@ -80,6 +82,7 @@ impl<'a> Writer<'a> {
             searched: views.witnessed,
             tables: if follows { views.plain } else { views.witnessed },
             assurance,
+            is_piece: false,
             known: BTreeMap::new(),
             vacated: BTreeMap::new(),
             rekeyed: Vec::new(),
@@ -121,12 +124,15 @@ impl<'a> Writer<'a> {
         {
             return Ok(vec![self.statement.eval_all(row, &[], &Scope::new(self.params))?]);
         }
-        let rows = self.statement.query(rel, self.params, self.searched).await?;
+        let rows = self.statement.first_rows(rel, self.params, self.searched, MAX_OPS + 1).await?;
         Size::check(rows.len()).map(|()| rows)
     }
 
     /// Locks the arrivals' keys, and learns which are taken.
     pub async fn prefetch(&mut self, arrivals: &[Arrival<'a>]) -> SqlResult<()> {
+        if self.is_piece {
+            return Ok(());
+        }
         let keyed = arrivals.iter().map(|it| (it.table, it.key()));
         let unknown = keyed.filter(|(_, key)| !self.known.contains_key(key));
         let unknown: Vec<_> = unknown.map(|(table, (_, key))| (table, key)).collect();

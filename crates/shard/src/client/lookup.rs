@@ -45,7 +45,7 @@ pub(super) struct Lookups {
     pub fetcher: Arc<Fetcher>,
     pub mirrors: Arc<Mirrors>,
     /// Only so that it can get ready for the keys.
-    store: Arc<dyn Store>,
+    pub(super) store: Arc<dyn Store>,
     flights: far::Flights,
 }
 

@@ -36,6 +36,7 @@ mod ration;
 pub(crate) mod rounds;
 mod route;
 mod scan;
+mod spool;
 mod touched;
 mod transaction;
 mod write;
@@ -66,7 +67,9 @@ use self::mirror::Mirrors;
 pub use self::mirror::{Hold, MirrorConfig};
 use self::route::Leaders;
 pub use self::scan::Scan;
-use self::write::{Claims, Replacement, Writer};
+pub use self::spool::{Bulk, Spool, Spooled};
+pub use self::transaction::Spools;
+use self::write::{Claims, Extra, Replacement, Writer};
 pub use self::write::{Commit, Held, Written};
 use crate::service::{self, Admission, Service};
 use crate::{KeyChanges, KeyRange, Op, Selection, Sieve};
@@ -280,6 +283,11 @@ impl Shards {
         self.write_in_turn(catalog, ops, None, Claims::Trusted, deadline)
     }
 
+    /// For a write that is too large for memory, and already has so much in other spools. See [`Locker::write_spools`].
+    pub fn spool(&self, earlier: Bulk) -> Spool {
+        Spool::new(self.0.writer.leaders.host.clone(), self.0.lookups.store.clone(), earlier)
+    }
+
     /// Like [`Shards::write`], on behalf of others who may leave. It waits for no row lock, and across shards it is
     /// refused, rather than tried again, unless it `is_wanted`.
     pub async fn write_while(
@@ -290,7 +298,7 @@ impl Shards {
         deadline: Instant,
     ) -> Result<Written, Held> {
         let passes = || is_wanted().then(Vec::new).ok_or(LockError::Lost);
-        self.0.writer.write(catalog, ops, None, (Claims::Trusted, &passes), deadline).await
+        self.0.writer.write(catalog, ops, Extra::None, (Claims::Trusted, &passes), deadline).await
     }
 
     /// Like [`Shards::write`], for ops that make claims agree with their rows.
@@ -324,7 +332,12 @@ impl Shards {
         deadline: Instant,
     ) -> Written {
         let no_passes = || Ok(Vec::new());
-        match self.0.writer.write(catalog, ops, replacement, (claims, &no_passes), deadline).await {
+        match self
+            .0
+            .writer
+            .write(catalog, ops, replacement.into(), (claims, &no_passes), deadline)
+            .await
+        {
             Ok(written) => written,
             Err(held) => {
                 Box::pin(self.locker().write_in_turn(catalog, held, replacement, claims, deadline))

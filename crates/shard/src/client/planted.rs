@@ -14,8 +14,10 @@ use crate::{Op, Reply};
 
 const BUGS: [Bug; 3] = [Bug::AckBeforeMajority, Bug::HalfWriteVisible, Bug::MinorityAcceptsWrites];
 
-pub(super) fn is_to_miswrite(host: &Host) -> bool {
+pub(super) fn is_to_miswrite(host: &Host, destination: &Destination) -> bool {
+    let has_rounds = || matches!(destination, Destination::Several(parts) if parts.iter().any(|it| it.round > 0));
     BUGS.into_iter().any(|bug| host.has_bug(bug))
+        || host.has_bug(Bug::RoundsCommitApart) && has_rounds()
 }
 
 pub(super) async fn miswrite(
@@ -29,7 +31,11 @@ pub(super) async fn miswrite(
         Destination::One(shard, ops, pass) => {
             pretend(writer, shard, catalog, (ops, pass), deadline).await
         }
-        Destination::Several(parts) if writer.leaders.host.has_bug(Bug::HalfWriteVisible) => {
+        Destination::Several(parts)
+            if [Bug::HalfWriteVisible, Bug::RoundsCommitApart]
+                .iter()
+                .any(|it| writer.leaders.host.has_bug(*it)) =>
+        {
             Ok(write_in_turn(writer, parts, catalog, ops, deadline).await)
         }
         Destination::Several(parts) => {
@@ -42,6 +48,7 @@ pub(super) async fn miswrite(
                 replacement: None,
                 parts,
                 ops,
+                spools: None,
                 deadline,
             }
             .run()

@@ -7,6 +7,7 @@
 //! they were on different shards.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tributary_epoch::{Membership, Naming, NodeId, ShardId, TransactionId};
@@ -20,6 +21,14 @@ const ROW_BYTES: usize = 1024;
 /// A write with so few ops that they would have to count as more rows than this each is not even weighed.
 const WIDEST: usize = 64;
 
+/// With nobody to go between them, rounds that are read from the disk are so many times larger.
+const IDLE_FACTOR: usize = 4;
+
+/// How many narrow rows an op of so many bytes counts as.
+pub(super) fn weight_of(bytes: usize) -> usize {
+    1 + bytes / ROW_BYTES
+}
+
 /// Whether any node has clients that a large write could hold up.
 fn has_others(host: &Host) -> bool {
     host.stride(Chore::Load).is_some()
@@ -30,6 +39,39 @@ fn has_others(host: &Host) -> bool {
 /// node's budget, which could give it less.
 pub(crate) fn rest_after(host: &Host, took: Duration) -> Duration {
     if has_others(host) { took } else { Duration::ZERO }
+}
+
+fn most_on_a_node(membership: &Membership, shards: &BTreeMap<ShardId, usize>) -> usize {
+    let mut nodes = BTreeMap::<NodeId, usize>::new();
+    for (shard, rows) in shards {
+        let replicas = membership.shard(*shard).into_iter().flat_map(|it| &it.replication.replicas);
+        replicas.for_each(|node| *nodes.entry(*node).or_default() += rows);
+    }
+    nodes.into_values().max().unwrap_or(0)
+}
+
+/// For so many `rows` whose hashes are not at hand, and are taken to be spread evenly: each shard's hashes in each
+/// round, in order of round. A shard with very few hashes has none in some.
+pub(super) fn slice(
+    (host, membership): (&Host, &Membership),
+    rows: usize,
+    naming: Naming,
+) -> Vec<(usize, ShardId, Option<RangeInclusive<u32>>)> {
+    let width = |hashes: &RangeInclusive<u32>| u64::from(hashes.end() - hashes.start()) + 1;
+    let share = |hashes| ((rows as u64 * width(hashes)) >> 32) as usize;
+    let shards = BTreeMap::from_iter(membership.shards().map(|it| (it.id, share(&it.hashes))));
+    let most = naming.round * if has_others(host) { 1 } else { IDLE_FACTOR };
+    let rounds = most_on_a_node(membership, &shards).div_ceil(most);
+    let rounds = rounds.clamp(2, TransactionId::MOST_ROUNDS);
+    let of_round = |round: usize| {
+        shards.keys().flat_map(|id| membership.shard(*id)).map(move |shard| {
+            let first = u64::from(*shard.hashes.start());
+            let edge = |nth: usize| first + width(&shard.hashes) * nth as u64 / rounds as u64;
+            let (start, end) = (edge(round), edge(round + 1));
+            (round, shard.id, (start < end).then(|| start as u32..=(end - 1) as u32))
+        })
+    };
+    (0..rounds).flat_map(of_round).collect()
 }
 
 /// The round of each op, which has these shard `hashes`. `None` if the write is better made whole.
@@ -45,18 +87,13 @@ pub(super) fn divide(
         return None;
     }
     let weighed =
-        ops.iter().zip(hashes).map(|(op, hash)| Some(((*hash)?, 1 + encoded_size(op) / ROW_BYTES)));
+        ops.iter().zip(hashes).map(|(op, hash)| Some(((*hash)?, weight_of(encoded_size(op)))));
     let weighed: Vec<(u32, usize)> = weighed.collect::<Option<_>>()?;
     let mut shards = BTreeMap::<ShardId, usize>::new();
     weighed
         .iter()
         .for_each(|&(hash, rows)| *shards.entry(membership.shard_of(hash)).or_default() += rows);
-    let mut nodes = BTreeMap::<NodeId, usize>::new();
-    for (shard, rows) in &shards {
-        let replicas = membership.shard(*shard).into_iter().flat_map(|it| &it.replication.replicas);
-        replicas.for_each(|node| *nodes.entry(*node).or_default() += rows);
-    }
-    let rows = nodes.into_values().max()?;
+    let rows = most_on_a_node(membership, &shards);
     if rows <= whole.0 || rows <= whole.1 && !has_others(host) {
         return None;
     }

@@ -7,6 +7,7 @@
 //! aborts it. This node's own timeouts prove nothing.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -14,15 +15,18 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout_at};
-use tributary_epoch::{ClusterTime, Epoch, Gone, Outcome, Pending, ShardId, Transaction};
+use tributary_epoch::{ClusterTime, Epoch, Gone, Outcome, Pending, Position, ShardId, Transaction};
 use tributary_host::Counter;
+use tributary_schema::Catalog;
+use tributary_value::SqlResult;
 
 use super::rounds;
 use super::route::{Leaders, Miss, Route, time_for};
+use super::spool::{self, Bulk, Spooled};
 use super::write::{LOST, Passes, REVOKED, Replacement, Returned, Routed};
 use super::{Commit, WriteError, Written};
 use crate::locks::wire::Pass;
-use crate::messages::{Age, Ballot, Canvass};
+use crate::messages::{Age, Ballot, Canvass, encoded_size};
 use crate::{Failure, Locks, Op, Prepare, Reply};
 
 /// How long an attempt may hold its locks. It doubles for the next if that was not enough.
@@ -50,6 +54,42 @@ pub(super) struct Part {
     pub indexes: Vec<usize>,
     pub locks: Locks,
     pub pass: Option<Pass>,
+    /// If its ops are yet to be read from the [`Spools`]: their hashes. It then stands for one op of the whole write.
+    pub spooled: Option<RangeInclusive<u32>>,
+}
+
+/// A write whose ops are on the disk.
+pub struct Spools<'a> {
+    /// In order.
+    pub all: &'a [Spooled],
+    /// The ops are sent with the revisions that this has.
+    pub catalog: &'a Catalog,
+    /// It is asked before each round, since they can take minutes.
+    pub check_is_wanted: &'a (dyn Fn() -> SqlResult<()> + Sync),
+}
+
+impl Spools<'_> {
+    /// How long one attempt may take. That is far more than it should, since a second would begin at the first round.
+    pub fn allowance(&self) -> Duration {
+        let Bulk { ops, bytes, .. } = Bulk::of(self.all);
+        SWEEP_TIMEOUT + 6 * time_for(ops, bytes)
+    }
+
+    /// A part's ops, and whether each counts.
+    async fn read(
+        &self,
+        leaders: &Leaders,
+        hashes: &RangeInclusive<u32>,
+    ) -> SqlResult<(Vec<Op>, Vec<bool>)> {
+        (self.check_is_wanted)()?;
+        let (all, hashes) = (self.all.to_vec(), hashes.clone());
+        let read = leaders.host.blocking(move || spool::read(&all, &hashes)).await?;
+        let revised = |(op, counts): (Op, bool)| {
+            let revision = self.catalog.tables.get(&op.table).map_or(op.revision, |it| it.revision);
+            (Op { revision, ..op }, counts)
+        };
+        Ok(read.into_iter().map(revised).unzip())
+    }
 }
 
 impl Part {
@@ -70,6 +110,7 @@ pub(super) struct Spanning<'a> {
     /// In order of round, and then of shard.
     pub parts: Vec<Part>,
     pub ops: usize,
+    pub spools: Option<&'a Spools<'a>>,
     pub deadline: Instant,
 }
 
@@ -102,6 +143,7 @@ impl Spanning<'_> {
         let bytes = self.parts.iter().map(|part| part.bytes).sum();
         let mut allowance =
             first_timeout + time_for(self.ops, bytes) + ROUND_TIME * (self.rounds() as u32 - 1);
+        allowance += self.spools.map_or(Duration::ZERO, Spools::allowance);
         let hearing = LONGEST_HEARING.min(self.time_left() / 4);
         let mut contested = None;
         loop {
@@ -134,6 +176,16 @@ impl Spanning<'_> {
             let has_met = |it| poll.failures().any(|(.., failure)| *failure == it);
             if has_met(Failure::Moved) || has_met(Failure::Held) {
                 let why = if has_met(Failure::Moved) { Returned::Moved } else { Returned::Held };
+                if let Some(spools) = self.spools {
+                    let held = poll.failures().find(|(.., failure)| **failure == Failure::Held);
+                    let Some(hashes) = held.and_then(|(_, part, ..)| part.spooled.clone()) else {
+                        return Err(why(Vec::new()));
+                    };
+                    return match spools.read(self.leaders, &hashes).await {
+                        Ok((ops, _)) => Err(why(ops)),
+                        Err(error) => Ok(WriteError::Failed { op: 0, error }.into()),
+                    };
+                }
                 let ops = self.parts.into_iter().flat_map(|it| it.indexes.into_iter().zip(it.ops));
                 return Err(why(ops.collect::<BTreeMap<_, _>>().into_values().collect()));
             }
@@ -242,22 +294,25 @@ impl Spanning<'_> {
             poll.ballots[first] =
                 Some(self.canvass(part, &rounds[part.round], (age, true), signals).await);
         }
-        let mut last_began = None;
+        let (mut last_began, mut has_failed) = (None, poll.failures().next().is_some());
         for (round, transaction) in rounds.iter().enumerate() {
-            if let Some(began) = last_began.filter(|_| !poll.is_explained()) {
+            if has_failed && poll.is_explained() {
+                return;
+            } else if let Some(began) = last_began {
                 sleep(self.rest(transaction, Instant::now() - began, rounds.len() - round)).await;
             }
             last_began = Some(Instant::now());
-            let rest = self.parts.iter().enumerate();
-            let rest =
-                rest.filter(|(index, part)| part.round == round && Some(*index) != contested);
+            let first = self.parts.partition_point(|part| part.round < round);
+            let rest = (first..).zip(&self.parts[first..]).take_while(|it| it.1.round == round);
+            let rest = rest.filter(|(index, _)| Some(*index) != contested);
             let vote = |(index, part)| {
                 self.canvass(part, transaction, (age, false), signals).map(move |it| (index, it))
             };
             let mut votes: FuturesUnordered<_> = rest.map(vote).collect();
-            while !poll.is_explained()
+            while !(has_failed && poll.is_explained())
                 && let Some((index, ballot)) = votes.next().await
             {
+                has_failed |= ballot.result.is_err();
                 signals.is_explaining.fetch_or(rounds.len() > 1 && ballot.result.is_err(), Relaxed);
                 poll.ballots[index] = Some(ballot);
             }
@@ -274,6 +329,36 @@ impl Spanning<'_> {
     }
 
     async fn canvass(
+        &self,
+        part: &Part,
+        transaction: &Transaction,
+        terms: (Age, bool),
+        signals: &Signals,
+    ) -> Ballot {
+        let Some((spools, hashes)) = self.spools.zip(part.spooled.as_ref()) else {
+            return self.ask(part, transaction, terms, signals).await;
+        };
+        let (ops, counted) = match spools.read(self.leaders, hashes).await {
+            Ok(read) => read,
+            // No shard is asked, so this is as final as a refusal.
+            Err(error) => {
+                let result = Err(Failure::Error { op: 0, error });
+                return Ballot { position: Position(0), result };
+            }
+        };
+        let hash = |op: &Op| op.shard_hash(spools.catalog.tables.get(&op.table)?);
+        let locks = Locks::of_sharing(ops.iter().map(|op| (hash(op), op.is_referring())));
+        let (bytes, indexes) = (encoded_size(&ops), Vec::new());
+        let part = Part { bytes, ops, indexes, locks, spooled: None, ..*part };
+        let mut ballot = self.ask(&part, transaction, terms, signals).await;
+        if let Ok(replies) = &mut ballot.result {
+            let counts = replies.iter().zip(counted).filter(|it| it.1).map(|it| it.0.count);
+            *replies = vec![Reply { count: counts.sum(), rows: Vec::new() }];
+        }
+        ballot
+    }
+
+    async fn ask(
         &self,
         part: &Part,
         transaction: &Transaction,

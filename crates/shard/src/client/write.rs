@@ -11,7 +11,8 @@ use tributary_schema::{BEING_MENDED, Catalog};
 use super::outbox::Outboxes;
 use super::rounds;
 use super::route::Leaders;
-use super::transaction::{Part, Spanning};
+use super::spool::Bulk;
+use super::transaction::{Part, Spanning, Spools};
 use super::{LockError, Suspects, WriteError, planted};
 use crate::locks::wire::Pass;
 use crate::messages::encoded_size;
@@ -97,6 +98,21 @@ pub(super) type Passes<'a> = &'a (dyn Fn() -> Result<Vec<(ShardId, Pass)>, LockE
 /// The end of a write at the shards that it was sent to.
 pub(super) type Routed = Result<Written, Returned>;
 
+/// What a write has besides the ops that are in memory.
+#[derive(Clone, Copy)]
+pub(super) enum Extra<'a> {
+    None,
+    Replacement(Replacement<'a>),
+    /// In place of those. The write then has one reply for each of its parts, with the sum of the ops that count.
+    Spools(&'a Spools<'a>),
+}
+
+impl<'a> From<Option<Replacement<'a>>> for Extra<'a> {
+    fn from(replacement: Option<Replacement<'a>>) -> Self {
+        replacement.map_or(Extra::None, Extra::Replacement)
+    }
+}
+
 /// The cluster's catalog, and the one that is to follow it.
 pub type Replacement<'a> = (&'a Catalog, &'a Catalog);
 
@@ -141,17 +157,17 @@ impl Writer {
         &self,
         catalog: &Catalog,
         ops: Vec<Op>,
-        replacement: Option<Replacement<'_>>,
+        extra: Extra<'_>,
         terms: (Claims, Passes<'_>),
         deadline: Instant,
     ) -> Result<Written, Held> {
-        if ops.is_empty() && replacement.is_none() {
+        if ops.is_empty() && matches!(extra, Extra::None) {
             return Ok(Written { result: Ok(Vec::new()), commit: None });
         }
         let (cluster, mut ops) = (&self.leaders.cluster, ops);
         let written = loop {
             let shards = cluster.membership().shards().len();
-            match self.send(catalog, ops, replacement, terms, deadline).await {
+            match self.send(catalog, ops, extra, terms, deadline).await {
                 Ok(written) => break written,
                 Err(Returned::Held(ops)) => return Err(Held(ops)),
                 Err(Returned::Moved(back)) => ops = back,
@@ -170,20 +186,29 @@ impl Writer {
         &self,
         catalog: &Catalog,
         ops: Vec<Op>,
-        replacement: Option<Replacement<'_>>,
+        extra: Extra<'_>,
         (claims, passes): (Claims, Passes<'_>),
         deadline: Instant,
     ) -> Routed {
         // Shards judge revocations by this. A long load keeps its catalog, but checks its login anew.
         let version = catalog.version.max(self.leaders.cluster.catalog_version());
-        if claims == Claims::Trusted && self.needs_doubtful_claims(&ops) {
+        let (replacement, spools) = match extra {
+            Extra::None => (None, None),
+            Extra::Replacement(replacement) => (Some(replacement), None),
+            Extra::Spools(spools) => (None, Some(spools)),
+        };
+        if claims == Claims::Trusted && self.needs_doubtful_claims(&ops, spools) {
             return Ok(WriteError::Refused(BEING_MENDED).into());
         }
         let Ok(shown) = passes() else { return Ok(LOST.into()) };
-        let count = ops.len();
-        match self.place(catalog, ops, &shown, replacement.is_some()) {
+        let (count, placed) = match spools.map(|spools| self.slice(spools, &shown)) {
+            Some(parts) => (parts.len(), Ok(Destination::Several(parts))),
+            None => (ops.len(), self.place(catalog, ops, &shown, replacement.is_some())),
+        };
+        match placed {
             Ok(destination)
-                if replacement.is_none() && planted::is_to_miswrite(&self.leaders.host) =>
+                if matches!(extra, Extra::None)
+                    && planted::is_to_miswrite(&self.leaders.host, &destination) =>
             {
                 Box::pin(planted::miswrite(self, destination, version, count, deadline)).await
             }
@@ -201,6 +226,7 @@ impl Writer {
                     passes,
                     parts,
                     ops: count,
+                    spools,
                     deadline,
                 };
                 Ok(Box::pin(spanning.run()).await?.sent_to(shards))
@@ -210,10 +236,30 @@ impl Writer {
     }
 
     /// If the doubt comes after this, it is a revocation, and the shards refuse the write.
-    fn needs_doubtful_claims(&self, ops: &[Op]) -> bool {
+    fn needs_doubtful_claims(&self, ops: &[Op], spools: Option<&Spools>) -> bool {
         let catalog = &self.leaders.cluster.schema().catalog;
-        let mut needy = ops.iter().filter(|op| !matches!(op.verb, Verb::Delete { .. }));
-        needy.any(|op| catalog.is_being_mended(op.table))
+        let needy = ops.iter().filter(|op| !matches!(op.verb, Verb::Delete { .. }));
+        let spooled = spools.iter().flat_map(|it| it.all).flat_map(|it| it.tables());
+        let mut tables = needy.map(|op| op.table).chain(spooled.map(|(table, _)| table));
+        tables.any(|table| catalog.is_being_mended(table))
+    }
+
+    /// Every shard takes part in a write that is on the disk.
+    fn slice(&self, spools: &Spools, passes: &[(ShardId, Pass)]) -> Vec<Part> {
+        let Leaders { host, cluster, .. } = &*self.leaders;
+        let rows = Bulk::of(spools.all).weight;
+        let slices = rounds::slice((host, &cluster.membership()), rows, cluster.naming());
+        let part = |(at, (round, shard, spooled))| Part {
+            shard,
+            round,
+            ops: Vec::new(),
+            bytes: 0,
+            indexes: vec![at],
+            locks: Locks::Hashes(Vec::new()),
+            pass: passes.iter().find(|(of, _)| *of == shard).map(|(_, pass)| *pass),
+            spooled,
+        };
+        slices.into_iter().enumerate().map(part).collect()
     }
 
     /// A write that has to be `sequenced` goes as a transaction even if it is for one shard. So
@@ -264,7 +310,16 @@ impl Writer {
             let shared = indexes.iter().zip(&ops).map(|(&at, op)| (hashes[at], op.is_referring()));
             let locks = Locks::of_sharing(shared);
             let pass = passes.iter().find(|(of, _)| *of == shard).map(|(_, pass)| *pass);
-            Part { shard, round, bytes: encoded_size(&ops), ops, indexes, locks, pass }
+            Part {
+                shard,
+                round,
+                bytes: encoded_size(&ops),
+                ops,
+                indexes,
+                locks,
+                pass,
+                spooled: None,
+            }
         });
         Ok(Destination::Several(parts.collect()))
     }

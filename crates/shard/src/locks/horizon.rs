@@ -9,7 +9,9 @@
 use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 use tributary_epoch::{Epoch, Position};
+use tributary_schema::TableId;
 
 use super::name::{LockName, Space};
 use crate::Disturbance;
@@ -26,10 +28,15 @@ pub(super) struct Serial(u64);
 
 type ShownFrom = (Position, Epoch);
 
+/// A prepare's position and locks, and its tables if it has no others.
+pub(crate) type Undecided<'a> = (Position, &'a Locks, Option<&'a [TableId]>);
+
+type Test<'a> = &'a dyn Fn(Undecided) -> bool;
+
 /// What the leader knows of its writes' outcomes.
 pub(crate) struct Outlook<'a> {
-    /// The prepares whose outcomes it has yet to learn.
-    pub undecided: Vec<(Position, &'a Locks)>,
+    /// Whether one of the prepares whose outcomes it has yet to learn passes a test.
+    pub any_undecided: &'a dyn Fn(Test) -> bool,
     /// From where the last removal or move of a row shows, if it is certain of one.
     pub last_deletion: &'a dyn Fn(&LockName, Disturbance) -> Option<ShownFrom>,
 }
@@ -38,6 +45,7 @@ pub(crate) struct Outlook<'a> {
 pub(super) struct Backlog {
     serial: Serial,
     hashes: Locks,
+    spaces: SmallVec<[Space; 2]>,
     /// Whatever rows they have, it waits for the prepares through this one.
     doubt: Serial,
 }
@@ -135,7 +143,9 @@ impl Horizon {
         };
         let serial = names.iter().map(last_write).fold(self.everything, Serial::max);
         let hashes = Locks::of(names.iter().map(|name| name.shard_hash()));
-        Backlog { serial, hashes, doubt: self.doubt.0 }
+        let mut spaces = SmallVec::from_iter(names.iter().map(|name| name.space()));
+        spaces.dedup();
+        Backlog { serial, hashes, spaces, doubt: self.doubt.0 }
     }
 
     /// A position and an epoch that together show all of the backlog, once there are such.
@@ -146,10 +156,16 @@ impl Horizon {
         let position = self.position_of(backlog.serial);
         let (serial, at) = self.doubt;
         let doubted = if backlog.doubt == serial { at } else { self.position_of(backlog.doubt) };
-        let matters = |(prepare, locks): &(Position, &Locks)| {
-            *prepare <= doubted || *prepare <= position && locks.overlap(&backlog.hashes)
+        let is_among = |tables: &[TableId]| {
+            backlog.spaces.iter().any(|it| !matches!(it, Space::Table(id) if !tables.contains(id)))
         };
-        (!outlook.undecided.iter().any(matters)).then_some((position, self.epoch))
+        let matters = |(prepare, locks, tables): Undecided| {
+            prepare <= doubted
+                || prepare <= position
+                    && tables.is_none_or(is_among)
+                    && locks.overlap(&backlog.hashes)
+        };
+        (!(outlook.any_undecided)(&matters)).then_some((position, self.epoch))
     }
 
     fn position_of(&self, serial: Serial) -> Position {

@@ -194,7 +194,7 @@ impl Stage {
     fn tell(&mut self, input: Input<char>) {
         self.landlord.step(self.now, input);
         let outlook = Outlook {
-            undecided: self.undecided.iter().map(|it| (it.0, &it.1)).collect(),
+            any_undecided: &|test| self.undecided.iter().any(|it| test((it.0, &it.1, None))),
             last_deletion: &|_, _| None,
         };
         for output in self.landlord.take_outputs(&outlook) {

@@ -13,12 +13,16 @@ use bytes::Bytes;
 use tributary_epoch::{Moment, Position};
 use tributary_schema::TableId;
 use tributary_store::{self as store, Order};
-use tributary_value::key;
+use tributary_value::{SqlError, key};
 
 use super::layout::{BucketId, just_after};
+use super::log::Member;
 use super::reader::{Answer, Reader, Shared, check_whole};
 use super::undo::Images;
-use crate::Page;
+use crate::{Page, ReadFailure};
+
+/// The rows of committed prepares are kept in memory.
+const MOST_PREPARED_BYTES: usize = 256 << 20;
 
 /// One replica's tables at one moment, readable for as long as this is held.
 pub struct Frozen {
@@ -63,7 +67,13 @@ impl Reader {
             };
             let (mut corrections, mut gone) = (Images::new(), Vec::new());
             let prepares = self.prepares(&moment.committed)?;
-            let prepares = || prepares.all().flat_map(|record| &record.prepared);
+            let needed = || prepares.all().filter(|it| tables.iter().any(|id| it.may_change(id.0)));
+            if needed().map(Member::bytes_to_open).sum::<usize>() > MOST_PREPARED_BYTES {
+                let error = SqlError::refused("a very large write is still being stored");
+                return Err(ReadFailure::Error(error));
+            }
+            let prepares = needed().map(|it| self.0.record_of(it)).collect::<Answer<Vec<_>>>()?;
+            let prepares = || prepares.iter().flat_map(|record| &record.prepared);
             let wiped: Vec<TableId> = prepares().flat_map(|it| it.wiped.clone()).collect();
             for table in tables.iter().filter(|table| !wiped.contains(table)) {
                 if table.0 <= status.catalog.last_id && !status.catalog.tables.contains_key(table) {

@@ -8,7 +8,6 @@
 //! Invariant: a run takes corrections in proportion to its limit. If a large write has made more, it ends early.
 
 use std::ops::ControlFlow;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use tributary_epoch::Position;
@@ -18,8 +17,8 @@ use tributary_schema::{
 use tributary_store::{Order, PREFIX_LEN, read_each};
 use tributary_value::key;
 
-use super::layout::BucketId;
-use super::log::{Keyed, Logged, PreparedRows, Prepares, Reach};
+use super::layout::{BucketId, space_of};
+use super::log::{Keyed, Member, PreparedRows, Prepares, Reach};
 use super::pull::names_within;
 use super::reader::{Answer, Shared};
 use super::run::{Key, Run};
@@ -76,10 +75,17 @@ impl<'a> AsOf<'a> {
         self.committed.unusual().flat_map(|it| &it.prepared).any(|it| it.wiped.contains(&table))
     }
 
-    /// The committed prepares that may have changed a run.
-    fn committed_to(&self, shape: &Shape, run: &Run) -> impl Iterator<Item = &Arc<Logged>> {
-        let is_by_hash = run.prefix.len() >= PREFIX_LEN && !shape.is_shard_wide();
-        self.committed.at(is_by_hash.then(|| BucketId::of(&run.prefix).hash()))
+    /// The committed prepares that may have changed a run, each with the first shard hash at which it may have.
+    fn committed_to(&self, shape: &Shape, run: &Run) -> impl Iterator<Item = (&Member, u32)> {
+        let hashes = match run.prefix.len() >= PREFIX_LEN && !shape.is_shard_wide() {
+            true => (BucketId::of(&run.prefix).hash(), BucketId::of(&run.prefix).hash()),
+            false => (hash_of_place(shape, run, run.after.as_ref()).unwrap_or(0), u32::MAX),
+        };
+        let space = space_of(&run.prefix);
+        self.committed.with_hashes().filter_map(move |(prepare, own)| {
+            let meets = *own.start() <= hashes.1 && hashes.0 <= *own.end();
+            (meets && prepare.may_change(space)).then(|| (prepare, *own.start()))
+        })
     }
 
     /// Fails if a transaction that has committed lacks the changes to the source's stored entries.
@@ -172,23 +178,22 @@ impl<'a> AsOf<'a> {
 
     /// Whether what has been read of the run from the live store may differ from how it was.
     pub fn needs_correction(&self, shape: &Shape, run: &Run) -> Answer<bool> {
-        let mut committed = self.committed_to(shape, run);
-        let is_redone = match shape {
-            Shape::Stored(source) => committed.filter_map(|it| it.prepared_changes()).any(|list| {
-                let key = &run.prefix[PREFIX_LEN..];
-                let (name, reach) = ((source.id, KeyHash::of(source.id, key)), reach(run, None, 1));
-                list.of_key(name, key, reach).any(|(it, _)| it.changes().len() > 0)
-            }),
-            Shape::Table(table) => committed.any(|record| {
-                record
-                    .prepared
-                    .iter()
-                    .any(|it| it.wiped.contains(&table.table.id) || !rows_in(it, run).is_empty())
-            }),
-            Shape::Empty => false,
-        };
-        if is_redone {
-            return Ok(true);
+        for (prepare, _) in self.committed_to(shape, run) {
+            let record = self.shared.record_of(prepare)?;
+            let is_redone = match shape {
+                Shape::Stored(source) => record.prepared_changes().is_some_and(|list| {
+                    let (key, reach) = (&run.prefix[PREFIX_LEN..], reach(run, None, 1));
+                    let mut found =
+                        list.of_key((source.id, KeyHash::of(source.id, key)), key, reach);
+                    found.any(|(it, _)| it.changes().len() > 0)
+                }),
+                Shape::Table(table) => (record.prepared.iter())
+                    .any(|it| it.wiped.contains(&table.table.id) || !rows_in(it, run).is_empty()),
+                Shape::Empty => false,
+            };
+            if is_redone {
+                return Ok(true);
+            }
         }
         let undone = self.undo.images(&run.prefix, self.position, |key| run.holds(key, None))?;
         Ok(undone.is_some_and(|images| !images.is_empty()))
@@ -218,11 +223,16 @@ impl<'a> AsOf<'a> {
     pub fn touched(&self, table: TableId, since: Position) -> Answer<Vec<Bytes>> {
         let space = &self.shared.layout.space(table.0).start[..SPACE_LEN];
         let applied = self.undo.images(space, since, |_| true)?.into_iter().flatten();
-        let prepared = self.committed.all().flat_map(|it| &it.prepared);
-        let prepared = prepared.flat_map(|it| &it.rows).map(|(key, _)| key.clone());
-        let stored =
-            applied.map(|(key, _)| key).chain(prepared.filter(|key| key.starts_with(space)));
-        let keys: Vec<_> = stored.take(RUN_ROWS).map(|key| key.slice(PREFIX_LEN..)).collect();
+        let mut stored = Vec::from_iter(applied.map(|(key, _)| key).take(RUN_ROWS));
+        for prepare in self.committed.all().filter(|it| it.may_change(table.0)) {
+            if stored.len() < RUN_ROWS {
+                let record = self.shared.record_of(prepare)?;
+                let keys = record.prepared.iter().flat_map(|it| &it.rows).map(|(key, _)| key);
+                stored.extend(keys.filter(|key| key.starts_with(space)).take(RUN_ROWS).cloned());
+            }
+        }
+        let keys: Vec<_> =
+            stored.iter().take(RUN_ROWS).map(|key| key.slice(PREFIX_LEN..)).collect();
         let is_many =
             keys.len() == RUN_ROWS || keys.iter().map(Bytes::len).sum::<usize>() > RUN_BYTES;
         match is_many || self.is_wiped(table) {
@@ -353,18 +363,34 @@ impl<'a> AsOf<'a> {
         most: usize,
         scratch: &mut Scratch,
     ) -> Answer<()> {
-        if let Shape::Stored(source) = shape {
-            for list in self.committed_to(shape, run).filter_map(|it| it.prepared_changes()) {
-                self.shared.log.count_read(redo_changes(window, source, run, list, most));
+        for (prepare, first) in self.committed_to(shape, run) {
+            // Each may have ended the window earlier.
+            if hash_of_place(shape, run, window.boundary.as_ref()).is_some_and(|last| last < first)
+            {
+                continue;
             }
-            return Ok(());
-        }
-        for prepared in self.committed_to(shape, run).flat_map(|it| &it.prepared) {
-            let rows = rows_in(prepared, run).iter().map(|(key, row)| (key, row));
-            self.shared.log.count_read(patch(window, shape, run, rows, most, scratch)?);
+            let record = self.shared.record_of(prepare)?;
+            let read = match (shape, record.prepared_changes(), &record.prepared) {
+                (Shape::Stored(source), Some(list), _) => {
+                    redo_changes(window, source, run, list, most)
+                }
+                (_, _, Some(prepared)) => {
+                    let rows = rows_in(prepared, run).iter().map(|(key, row)| (key, row));
+                    patch(window, shape, run, rows, most, scratch)?
+                }
+                _ => 0,
+            };
+            self.shared.log.count_read(read);
         }
         Ok(())
     }
+}
+
+/// The shard hash that a place begins with, if the run is a [page](AsOf::page) of a table.
+fn hash_of_place(shape: &Shape, run: &Run, place: Option<&Blob>) -> Option<u32> {
+    let is_page =
+        matches!(shape, Shape::Table(_)) && run.prefix.len() == SPACE_LEN && !run.descending;
+    place.filter(|_| is_page)?.first_chunk().copied().map(u32::from_be_bytes)
 }
 
 /// At least those that the run holds.

@@ -4,7 +4,7 @@
 //! `NOT NULL` or `CHECK` that its table had when it was written.
 
 use smallvec::SmallVec;
-use tributary_epoch::{Naming, ShardId};
+use tributary_epoch::{Naming, Position, ShardId};
 use tributary_schema::{Catalog, Stretch, Table, Upsert};
 use tributary_store::{self as store, KeyRange, PREFIX_LEN};
 use tributary_value::{Expr, Row, Scope, SqlError, SqlState, Value, meter, row, wire};
@@ -15,7 +15,7 @@ use super::earlier;
 use super::edits::{Edits, Wipe};
 use super::layout::{BucketId, Layout, corrupt, write_row_key};
 use super::reader::Shared;
-use super::status::{Extent, Locks, Status};
+use super::status::{Extent, Locks, Pending, Status};
 use crate::{Expect, Failure, OnDuplicate, Op, Reply, Verb, WriteResult};
 
 /// How much of each value an error shows.
@@ -106,6 +106,7 @@ fn admit(
         Some(Expect::Barred(bar)) => return Err((*bar).into()),
         _ => {}
     }
+    let rivals = rivals(ops, status);
     for op in ops {
         let table = status.catalog.tables.get(&op.table);
         let table = table.filter(|table| table.revision == op.revision).ok_or(Failure::Stale)?;
@@ -118,14 +119,32 @@ fn admit(
         {
             return Err(Failure::Moved);
         }
-        if !status.pending.is_empty()
-            && let Some(holder) = status
-                .holder(op.shard_hash(table), shares(op), |it| derivers.are_joined(it, op.table))
-        {
-            return Err(Failure::Locked { holder });
+        if !rivals.is_empty() {
+            let (hash, matters) = (op.shard_hash(table), |it| derivers.are_joined(it, op.table));
+            if let Some((holder, _)) = rivals.iter().find(|it| it.1.bars(hash, shares(op), matters))
+            {
+                return Err(Failure::Locked { holder: *holder });
+            }
         }
     }
     Ok(())
+}
+
+/// At least the prepares that may bar one of `ops`, oldest first. A round has thousands of ops, and few of its thousands
+/// of fellows are near those.
+fn rivals<'a>(ops: &[Op], status: &'a Status) -> SmallVec<[(Position, &'a Pending); 8]> {
+    if status.pending.is_empty() {
+        return SmallVec::new();
+    }
+    let hash = |op: &Op| op.shard_hash(status.catalog.tables.get(&op.table)?);
+    let ends = ops.iter().try_fold((u32::MAX, 0), |(least, most), op| {
+        hash(op).map(|hash| (least.min(hash), most.max(hash)))
+    });
+    let is_near = |it: &Pending| {
+        let hashes = it.locks.extent();
+        ends.is_none_or(|(least, most)| *hashes.start() <= most && least <= *hashes.end())
+    };
+    status.pending.iter().filter(|it| is_near(it.1)).map(|(at, it)| (*at, &**it)).collect()
 }
 
 /// One op in progress.

@@ -3,14 +3,15 @@
 //! Invariant: a pull costs what it returns, and a search in each record of its span. One that
 //! [must not wait](tributary_store::without_waiting) gives up before it has returned very much.
 
-use std::ops::{ControlFlow, RangeInclusive};
+use std::cell::LazyCell;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tributary_epoch::{Position, Span};
 use tributary_schema::{Blob, KeyChangesRef, KeyHash, SourceId};
 use tributary_store::need_thread;
 
-use super::log::{Keyed, Logged, Name, Reach, Untold};
+use super::log::{Keyed, Logged, Member, Name, Reach, Untold};
 use super::reader::{Answer, Reader, known};
 use super::report;
 use super::status::{Stage, Status};
@@ -20,6 +21,8 @@ use crate::{KeyChanges, KeyRange, PlaceChanges, ReadFailure, Selection, Sieve};
 const PROMPT_CHANGES: usize = 4096;
 /// And naming so many keys.
 const PROMPT_KEYS: usize = 64 << 10;
+/// Of further rounds than so many bytes of them, a pull keeps only what it was asked for.
+const HELD_BYTES: usize = 256 << 20;
 
 /// The records of a span, each with whether it counts as a prepare or for its plain writes. They are in the order in
 /// which they apply.
@@ -141,12 +144,9 @@ impl Reader {
     ) -> Answer<T> {
         self.serve(last_of(span), |status| {
             let prepares = self.prepares(&span.prepares)?;
-            let mut entries = Vec::new();
-            self.0.visit_records(span.after, span.through, |record| {
-                entries.push((record, false));
-                ControlFlow::Continue(())
-            })?;
-            let lapsed = prepares.all().flat_map(|it| &it.prepared).flat_map(|it| &it.lapsed);
+            let plain = self.0.plain_records(span.after, span.through)?;
+            let mut entries = Vec::from_iter(plain.into_iter().map(|record| (record, false)));
+            let lapsed = prepares.unusual().flat_map(|it| &it.prepared).flat_map(|it| &it.lapsed);
             let mut lapsed = lapsed.chain(entries.iter().flat_map(|(it, _)| &it.lapsed));
             if let Some(source) = lapsed.find(|source| selection.reads(**source)) {
                 known(*source, status)?;
@@ -155,7 +155,17 @@ impl Reader {
             }
             // A span may join those of several epochs. A prepare follows the earlier writes to its
             // keys and later ones wait for its outcome, so the order of the log is right throughout.
-            entries.extend(prepares.all().map(|record| (record.clone(), true)));
+            let (names, mut held) = (LazyCell::new(|| names(selection)), 0);
+            for prepare in prepares.all().filter(|it| it.may_name(&names)) {
+                let record = self.0.record_of(prepare)?;
+                held += prepare.bytes_to_open();
+                entries.push(match prepare {
+                    Member::Round(_) if held > HELD_BYTES => {
+                        (record.narrowed(&names).into(), false)
+                    }
+                    _ => (record, true),
+                });
+            }
             entries.sort_by_key(|(record, _)| record.position);
             read(&Entries(entries), status)
         })

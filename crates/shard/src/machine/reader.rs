@@ -4,7 +4,6 @@
 //! corrects what it found from the undo log. Deleting a whole range leaves no undo, so it moves a
 //! generation counter instead, and a read that straddles it is thrown away.
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -356,19 +355,9 @@ impl Reader {
 
     pub(super) fn prepares(&self, positions: &[Position]) -> Answer<Prepares> {
         let prepare = |position: &Position| {
-            let mut found = self.0.log.decoded(*position);
-            if found.is_none() {
-                self.0.visit_records(
-                    Position(position.0.saturating_sub(1)),
-                    *position,
-                    |record| {
-                        found = Some(record);
-                        ControlFlow::Break(())
-                    },
-                )?;
-            }
+            let found = self.0.prepare_at(*position)?;
             let status = self.0.status.load();
-            match found.filter(|record| record.prepared.is_some()) {
+            match found {
                 None if *position <= status.lost_through => Ok(None),
                 // A loss has yet to be written off.
                 None if *position > status.visible => Err(ReadFailure::Behind),

@@ -3,6 +3,7 @@
 //! Invariant: a published [`Status`] describes the store after a whole number of entries.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -136,22 +137,17 @@ impl Status {
             !self.sources[id].stage.is_filling() && it.iter().any(Stage::is_filling)
         })
     }
+}
 
-    /// The oldest prepare that locks `hash`, or any hash if that is `None`. For one that locks only some tables,
-    /// `matters` says whether a write to one of those can meet the caller's.
-    pub fn holder(
-        &self,
-        hash: Option<u32>,
-        shares: bool,
-        matters: impl Fn(TableId) -> bool,
-    ) -> Option<Position> {
-        let bars = |Pending { locks, tables, .. }: &Pending| {
-            locks.bar(hash, shares)
-                && tables
-                    .as_ref()
-                    .is_none_or(|it| hash.is_none() || it.iter().any(|it| matters(*it)))
-        };
-        self.pending.iter().find(|(_, pending)| bars(pending)).map(|(position, _)| *position)
+impl Pending {
+    /// Whether it locks `hash`, or any hash if that is `None`. If it locks only some tables, `matters` says whether
+    /// a write to one of those can meet the caller's.
+    pub fn bars(&self, hash: Option<u32>, shares: bool, matters: impl Fn(TableId) -> bool) -> bool {
+        self.locks.bar(hash, shares)
+            && self
+                .tables
+                .as_ref()
+                .is_none_or(|it| hash.is_none() || it.iter().any(|it| matters(*it)))
     }
 }
 
@@ -191,6 +187,17 @@ impl Locks {
             Locks::Sharing(own, shared) => bars(own, false) || bars(shared, true),
             Locks::All => true,
         }
+    }
+
+    /// From the least to the greatest.
+    pub fn extent(&self) -> RangeInclusive<u32> {
+        let (own, shared) = match self {
+            Locks::Hashes(own) => (own, own),
+            Locks::Sharing(own, shared) => (own, shared),
+            Locks::All => return 0..=u32::MAX,
+        };
+        let first = own.first().into_iter().chain(shared.first()).min();
+        *first.unwrap_or(&u32::MAX)..=*own.last().max(shared.last()).unwrap_or(&0)
     }
 
     /// Whether an op with this shard hash has to wait.

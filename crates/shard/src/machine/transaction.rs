@@ -10,7 +10,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tributary_epoch::{Outcome, Position, Transaction, Unresolved};
+use tributary_epoch::{Outcome, Position, Transaction, TransactionId, Unresolved};
 use tributary_schema::TableId;
 use tributary_store::Result;
 
@@ -27,6 +27,8 @@ use crate::{Applied, Command, Failure, Locks, Prepare, WriteResult};
 
 /// Further prepares are refused.
 const MAX_PENDING: usize = 1024;
+/// The same for the rounds of [long](tributary_epoch::TransactionId::is_long) writes, which are counted apart.
+const MAX_LONG_PENDING: usize = 4 * TransactionId::MOST_ROUNDS;
 
 /// All that the last prepare would store, for as long as its outcome would derive just the same. It
 /// is only in memory, and replicas need not agree on whether they have one.
@@ -49,7 +51,10 @@ impl Rehearsal {
 impl Applier<'_> {
     pub(super) fn prepare(&mut self, prepare: Prepare) -> Result<Applied> {
         let Prepare { transaction, last_try, ops } = prepare;
-        if self.state.status.pending.len() >= MAX_PENDING {
+        let (pending, is_long) = (&self.state.status.pending, transaction.id.is_long());
+        let most = if is_long { MAX_LONG_PENDING } else { MAX_PENDING };
+        let alike = pending.values().filter(|it| it.transaction.id.is_long() == is_long);
+        if pending.len() >= most && alike.count() >= most {
             return self.refuse(transaction);
         } else if let Some(vote) = self.earlier_vote(&transaction)? {
             return Ok(vote);

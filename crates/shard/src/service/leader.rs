@@ -470,11 +470,14 @@ impl<'a> Leader<'a> {
         self.order = lost.or(info.and_then(|info| info.splitting));
     }
 
-    /// Whether a split waits only for locks, so that no more should be taken.
+    /// Whether a split waits only for locks, so that no more should be taken. A large write that has begun may finish, and
+    /// others need not wait for that.
     fn is_draining(&self) -> bool {
         self.order.is_some() && {
             let status = self.context.reader.status();
-            status.division.is_some() && !status.awaits_halves()
+            status.division.is_some()
+                && !status.awaits_halves()
+                && !status.pending.values().any(|it| it.transaction.id.is_round())
         }
     }
 

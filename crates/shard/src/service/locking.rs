@@ -151,9 +151,12 @@ impl<'a> Locking<'a> {
             self.tell(Input::Tick { is_down: &|node| !membership.is_live(node) });
         }
         let status = self.context.reader.status();
-        let pending = status.pending.iter().filter(|(prepare, _)| !resolving.contains(prepare));
         let outlook = Outlook {
-            undecided: pending.map(|(at, it)| (*at, &it.locks)).collect(),
+            any_undecided: &|test| {
+                status.pending.iter().any(|(at, it)| {
+                    test((*at, &it.locks, it.tables.as_deref())) && !resolving.contains(at)
+                })
+            },
             last_deletion: &|row, by| match (row.as_table(), by) {
                 (Some(table), Disturbance::Move) => Some((Position(0), self.reopenings.of(table))),
                 _ => rewrites.last_deletion(row, by),

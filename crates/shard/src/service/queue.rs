@@ -281,7 +281,9 @@ impl Queue {
     pub fn screen(&mut self, mut candidate: Candidate, status: &Status) -> Option<Candidate> {
         let outranks =
             |(age, locks): &(Age, Locks)| *age < candidate.age && locks.overlap(&candidate.locks);
-        if self.starving == 0 && !self.claims.values().any(outranks) {
+        // A round that gave way would have all the earlier ones made again.
+        let is_shut_out = self.starving > 0 && !candidate.transaction.id.is_round();
+        if !is_shut_out && !self.claims.values().any(outranks) {
             return Some(candidate);
         }
         let id = candidate.transaction.id;

@@ -10,7 +10,7 @@
 //! has disturbed its row. Whatever is unknown or forgotten counts as such a write, and so does one
 //! whose key has the same hash.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::BuildHasher;
 
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -28,6 +28,9 @@ use crate::{
 /// One to two times this many rows are remembered, in about 5 MB. That is seconds of a busy shard's
 /// updates, which is as long as a snapshot can be read there anyway.
 const GENERATION: usize = 28_000;
+
+/// With so many prepares, a further round's rows are not kept. They would be forgotten with its outcome anyway.
+const MANY_PREPARES: usize = 64;
 
 /// The rows of a table whose keys start with some values, by the hash of those, and what was done
 /// to them.
@@ -69,7 +72,13 @@ pub(super) struct Rewrites {
     in_flight: FxHashMap<RowRange, usize>,
     /// With their deadlines. Until one is resolved, its locks keep other ops from its rows, and
     /// those are judged again when they are proposed again.
-    prepared: BTreeMap<TransactionId, (ClusterTime, Vec<RowRange>)>,
+    prepared: BTreeMap<TransactionId, (ClusterTime, Prepared)>,
+}
+
+/// What a prepare disturbs.
+enum Prepared {
+    Rows(Vec<RowRange>),
+    Tables(BTreeSet<(TableId, Disturbance)>),
 }
 
 fn hash<'a>(prefix: impl IntoIterator<Item = &'a Value>) -> u64 {
@@ -125,7 +134,11 @@ impl Rewrites {
                 // Before it is judged: it may fail now, and pass when it is sent again.
                 let Transaction { id, deadline, .. } = prepare.transaction;
                 let rows = prepare.ops.iter().flat_map(|op| rewritten_by(op, catalog));
-                self.prepared.entry(id).or_insert_with(|| (deadline, rows.collect()));
+                let is_vague = id.is_round() && self.prepared.len() >= MANY_PREPARES;
+                self.prepared.entry(id).or_insert_with(|| match is_vague {
+                    true => (deadline, Prepared::Tables(rows.map(|it| (it.0, it.1)).collect())),
+                    false => (deadline, Prepared::Rows(rows.collect())),
+                });
                 self.judge(&mut prepare.ops, catalog);
             }
             _ => {}
@@ -161,7 +174,10 @@ impl Rewrites {
         let Outcome::Committed(epoch) = unresolved.outcome else { return };
         let shown = ShownFrom { position: Position(0), epoch };
         match prepared {
-            Some((_, ranges)) => ranges.into_iter().for_each(|rows| self.note(rows, shown)),
+            Some((_, Prepared::Rows(all))) => all.into_iter().for_each(|it| self.note(it, shown)),
+            Some((_, Prepared::Tables(all))) => {
+                all.into_iter().for_each(|it| self.forgotten.entry(it).or_default().raise(shown))
+            }
             None => self.unknown.raise(shown),
         }
     }

@@ -155,6 +155,11 @@ fn half_a_write_is_caught() {
 }
 
 #[test]
+fn rounds_that_commit_apart_are_caught() {
+    assert_caught(Bug::RoundsCommitApart, &["part of a write shows"]);
+}
+
+#[test]
 fn an_ignored_session_is_caught() {
     assert_caught(Bug::SessionIgnored, &["a wrong answer", "did not include its own write"]);
 }

@@ -228,6 +228,10 @@ impl Store for BucketCache {
         self.0.store.approximate_bytes(ranges)
     }
 
+    fn scratch(&self) -> Result<Box<dyn crate::Scratch>> {
+        self.0.store.scratch()
+    }
+
     fn pack(&self) -> Result<Box<dyn Packer>> {
         self.0.store.pack()
     }

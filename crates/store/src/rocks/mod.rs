@@ -403,6 +403,11 @@ impl Store for RocksStore {
         self.shared.disk.approximate_bytes(ranges)
     }
 
+    fn scratch(&self) -> Result<Box<dyn crate::Scratch>> {
+        let file = tempfile::tempfile_in(self.shared.disk.path());
+        Ok(Box::new(file.map_err(|error| crate::Error::Io(error.to_string()))?))
+    }
+
     fn pack(&self) -> Result<Box<dyn Packer>> {
         let Shared { disk, hurry, .. } = &*self.shared;
         Ok(Box::new(parcels::FilePacker::new(disk.path(), hurry.clone())?))

@@ -30,8 +30,8 @@ use super::ledger::{Ledger, LockMark};
 use super::tenancies::{Awaited, Party, Tenancies};
 use super::tenancy::Tenancy;
 use crate::client::route::Leaders;
-use crate::client::write::{Claims, Held, LOST, Replacement, Writer};
-use crate::client::{LockError, WriteError, Written};
+use crate::client::write::{Claims, Extra, Held, LOST, Replacement, Writer};
+use crate::client::{LockError, Spools, WriteError, Written};
 use crate::locks::wire::{Answer, Deletion, Handed, MAX_LOCKS_PER_STEP, Question};
 use crate::locks::{Lock, LockName, Mode, Modes, Space, Want};
 use crate::{Disturbance, Op};
@@ -431,7 +431,18 @@ impl Locker {
         replacement: Option<Replacement<'_>>,
         deadline: Instant,
     ) -> Result<Written, Held> {
-        self.write_with(catalog, ops, replacement, Claims::Trusted, deadline).await
+        self.write_with(catalog, ops, replacement.into(), Claims::Trusted, deadline).await
+    }
+
+    /// The same for ops that are on the disk. The counts of the replies add up to that of the ops that count.
+    /// If it is held, it gives only some ops, among which is one that has met a lock.
+    pub async fn write_spools(
+        &self,
+        spools: &Spools<'_>,
+        deadline: Instant,
+    ) -> Result<Written, Held> {
+        let extra = Extra::Spools(spools);
+        self.write_with(spools.catalog, Vec::new(), extra, Claims::Trusted, deadline).await
     }
 
     /// For a write that has no session: queues it for its locks, and sends it again.
@@ -456,7 +467,7 @@ impl Locker {
             if !matches!(turn, Ok(Ok(()))) || Instant::now() >= last_call {
                 return WriteError::Refused("a transaction kept its rows locked").into();
             }
-            match self.write_with(catalog, held.0, replacement, claims, deadline).await {
+            match self.write_with(catalog, held.0, replacement.into(), claims, deadline).await {
                 Ok(written) => return written,
                 Err(again) => held = again,
             }
@@ -467,7 +478,7 @@ impl Locker {
         &self,
         catalog: &Catalog,
         ops: Vec<Op>,
-        replacement: Option<Replacement<'_>>,
+        extra: Extra<'_>,
         claims: Claims,
         deadline: Instant,
     ) -> Result<Written, Held> {
@@ -476,15 +487,15 @@ impl Locker {
         let confirm = |is_asked: fn(&Tenancy, u64) -> bool| {
             Box::pin(timeout_at(deadline, self.confirm(move |it| is_asked(it, party.number))))
         };
-        if holds_any && ops.is_empty() && !matches!(confirm(Tenancy::vouches_for).await, Ok(Ok(())))
-        {
+        let is_empty = ops.is_empty() && !matches!(extra, Extra::Spools(_));
+        if holds_any && is_empty && !matches!(confirm(Tenancy::vouches_for).await, Ok(Ok(()))) {
             return Ok(LOST.into());
         }
         let has_tables = holds_any && book.lock().proves_tables;
         let passes =
             || if holds_any { tenancies.passes(party, has_tables) } else { Ok(Vec::new()) };
         let was_in_doubt = holds_any && std::mem::replace(&mut book.lock().is_in_doubt, true);
-        let written = writer.write(catalog, ops, replacement, (claims, &passes), deadline).await;
+        let written = writer.write(catalog, ops, extra, (claims, &passes), deadline).await;
         if holds_any {
             let is_unknown = written.as_ref().is_ok_and(|it| it.result == Err(WriteError::Unknown));
             let book = &mut *book.lock();

@@ -76,6 +76,14 @@ impl Logged {
         Some(Keyed { list: &prepared.changes, index: &self.prepared })
     }
 
+    /// A record whose plain changes are those that this one has prepared for the `wanted` names.
+    pub fn narrowed(&self, wanted: &[RangeInclusive<Name>]) -> Self {
+        let mut changes = ChangeList::default();
+        let named = self.prepared_changes().into_iter().flat_map(|it| it.named(wanted));
+        changes.extend(named.map(|(_, changes)| changes));
+        Self::new(Record { position: self.position, changes, ..Record::default() })
+    }
+
     fn lists(&self) -> impl Iterator<Item = Keyed<'_>> {
         std::iter::once(self.plain_changes()).chain(self.prepared_changes())
     }
@@ -121,6 +129,14 @@ impl Index {
 impl<'a> Keyed<'a> {
     fn index(self) -> &'a Index {
         self.index.get_or_init(|| Index::of(self.list))
+    }
+
+    /// For each source, the least and the greatest name of its keys.
+    pub fn extents(self) -> Vec<RangeInclusive<Name>> {
+        let keys = if self.list.is_empty() { &[] } else { &self.index().keys[..] };
+        let name = |it: &(SourceId, KeyHash, u32)| (it.0, it.1);
+        let sources = keys.chunk_by(|a, b| a.0 == b.0);
+        sources.map(|same| name(&same[0])..=name(&same[same.len() - 1])).collect()
     }
 
     /// The keys whose names are among `wanted`, which are in order and do not overlap. One that the list has

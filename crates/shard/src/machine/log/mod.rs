@@ -12,7 +12,7 @@ mod prepares;
 mod record;
 mod shelf;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -22,8 +22,8 @@ use tributary_epoch::Position;
 use tributary_store::{Order, need_thread};
 
 pub(super) use self::keyed::{Keyed, Logged, Name, Reach};
-pub(super) use self::prepares::Prepares;
-use self::prepares::Remembered;
+pub(super) use self::prepares::{Member, Prepares};
+use self::prepares::{Outline, Remembered};
 pub(super) use self::record::Untold;
 pub use self::record::{PreparedRows, Record};
 use self::shelf::LogId;
@@ -57,6 +57,8 @@ struct Listing {
     /// Some of those, in order.
     recent: VecDeque<(Listed, Arc<Logged>)>,
     recent_bytes: usize,
+    /// Of the rounds above the floor that it has applied or read.
+    outlines: BTreeMap<Position, Arc<Outline>>,
 }
 
 /// Where a record is, and its stored size.
@@ -87,13 +89,16 @@ impl ChangeLog {
 
     pub fn set_floor(&self, floor: Position) {
         self.floor.store(floor.0, Ordering::SeqCst);
+        self.listing.write().outlines.retain(|position, _| *position > floor);
     }
 
     /// Adds the newest record, which is stored in so many bytes.
     pub fn push(&self, record: Record, bytes: usize) {
         let (new, record) =
             (Listed { position: record.position, bytes }, Arc::new(Logged::new(record)));
+        let outline = Outline::of(&record, bytes);
         let mut listing = self.listing.write();
+        listing.outlines.extend(outline.map(|it| (new.position, Arc::new(it))));
         let last = listing.listed.back().map_or(listing.after, |it| it.position);
         assert!(last < new.position, "an entry leaves one record, after all earlier ones");
         listing.listed.push_back(new);
@@ -146,7 +151,7 @@ impl ChangeLog {
     /// Before each sweep of the shelf: keeps the `pending` prepares and those that have been read, and no others.
     pub fn tidy(&self, pending: impl Iterator<Item = Position>) {
         let read = self.remembered.take();
-        let read = read.iter().flat_map(Prepares::all).map(|it| it.position);
+        let read = read.iter().flat_map(Prepares::positions);
         read.chain(pending).for_each(|position| _ = self.decoded(position));
     }
 
@@ -191,9 +196,64 @@ impl Shared {
         &self,
         after: Position,
         through: Position,
+        visit: impl FnMut(Arc<Logged>) -> ControlFlow<()>,
+    ) -> Answer<()> {
+        self.visit(self.find_records(after, through)?, visit)
+    }
+
+    /// Those of them that are not prepares.
+    pub(super) fn plain_records(
+        &self,
+        after: Position,
+        through: Position,
+    ) -> Answer<Vec<Arc<Logged>>> {
+        let (mut found, mut plain) = (self.find_records(after, through)?, Vec::new());
+        let listing = self.log.listing.read();
+        found.records.retain(|(it, _)| !listing.outlines.contains_key(&it.position));
+        drop(listing);
+        self.visit(found, |record| {
+            plain.extend(Some(record).filter(|it| it.prepared.is_none()));
+            ControlFlow::Continue(())
+        })?;
+        Ok(plain)
+    }
+
+    /// The prepare at `position`, if there is one.
+    pub(super) fn prepare_at(&self, position: Position) -> Answer<Option<Member>> {
+        let outlined = || self.log.listing.read().outlines.get(&position).cloned();
+        if let Some(outline) = outlined() {
+            return Ok(Some(Member::Round(outline)));
+        }
+        let mut found = self.log.decoded(position);
+        if found.is_none() {
+            self.visit_records(Position(position.0.saturating_sub(1)), position, |record| {
+                found = Some(record);
+                ControlFlow::Break(())
+            })?;
+        }
+        let whole = found.filter(|record| record.prepared.is_some()).map(Member::Whole);
+        Ok(whole.map(|whole| outlined().map_or(whole, Member::Round)))
+    }
+
+    pub(super) fn record_of(&self, prepare: &Member) -> Answer<Arc<Logged>> {
+        let listed = match prepare {
+            Member::Whole(record) => return Ok(record.clone()),
+            Member::Round(outline) => outline.listed,
+        };
+        if let Some(record) = self.log.decoded(listed.position) {
+            return Ok(record);
+        }
+        need_thread()?;
+        let log = self.log.listing.read().log;
+        self.load_record(log, listed)
+    }
+
+    fn visit(
+        &self,
+        Found { log, records }: Found,
         mut visit: impl FnMut(Arc<Logged>) -> ControlFlow<()>,
     ) -> Answer<()> {
-        let (Found { log, records }, mut decoded) = (self.find_records(after, through)?, 0);
+        let mut decoded = 0;
         for (listed, record) in records {
             let record = match record.or_else(|| self.log.shelf.get(log, listed.position)) {
                 Some(record) => record,
@@ -273,6 +333,12 @@ impl Shared {
         shelf.decoded_bytes.add(bytes as u64);
         let record = Arc::new(Logged::new(record));
         shelf.put(log, record.clone(), bytes);
+        if let Some(outline) = Outline::of(&record, bytes) {
+            let mut listing = self.log.listing.write();
+            if listing.log == log {
+                listing.outlines.entry(position).or_insert_with(|| Arc::new(outline));
+            }
+        }
         Ok(record)
     }
 }
