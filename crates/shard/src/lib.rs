@@ -19,7 +19,7 @@ mod snapshot;
 pub mod testing;
 
 pub use client::*;
-pub use locks::{LockName, Mode, Registration, Space, TenancyId, Want};
+pub use locks::{LockName, Mode, Registration, Space, TenancyId, Want, has_drawn_keys};
 pub use machine::{
     Division, Extent, Frozen, Locks, LogWork, Mending, Pending, Progress, Reader, ShardMachine,
     Shelf, Stage, Status, check_constraints, check_proposed, duplicate, duplicated, stored,

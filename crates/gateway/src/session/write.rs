@@ -234,7 +234,9 @@ impl Writer<'_> {
         let takes_snapshot = self.blocks.will_take_snapshot(self.caller.settings());
         self.caller.settle_doubt_of(takes_snapshot, reach).await?;
         let block = self.blocks.begin_implicitly(self.caller.settings());
-        if analysed(prepared).searches() {
+        let confirms_late =
+            block.migration.is_none() && block.transaction.confirms_by_itself(analysed(prepared));
+        if analysed(prepared).searches() && !confirms_late {
             block.transaction.confirm(self.caller.confirm().await?);
             block.is_unconfirmed = false;
         }

@@ -16,6 +16,7 @@ mod conflicts;
 mod effects;
 mod endings;
 mod history;
+mod keyed;
 mod keys;
 mod large;
 mod locks;

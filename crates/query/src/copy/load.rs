@@ -3,8 +3,8 @@
 //! A batch has rows of one shard, so it is a plain write. Claims lie on other shards, so for a
 //! table with a `UNIQUE` a batch takes rows as they come, and commits through the sequencer.
 //!
-//! A shard is sent its next batch only once every node shows the last. Shards share their nodes'
-//! threads, so fewer get one at once while that is slow. Other clients' writes then wait behind little,
+//! Beside caches or other clients, a shard is sent its next batch only once every node shows the last. Shards share
+//! their nodes' threads, so fewer get one at once while that is slow. Other clients' writes then wait behind little,
 //! and a load goes no faster than the caches can follow.
 //!
 //! Each batch also spends the node's budget for background work, and is smaller while that is.
@@ -40,6 +40,8 @@ pub(super) const BATCH_BYTES: usize = 256 << 10;
 const BUFFERED_BYTES: usize = 16 << 20;
 /// With many shards, batches are small.
 const IN_FLIGHT: usize = 64;
+/// With no other clients and no caches, a shard gets so many at once: one to apply, while the next is synced and the last is shown.
+const IDLE_DEPTH: usize = 3;
 /// Bounds the memory of one load, however many batches that is.
 const BYTES_IN_FLIGHT: usize = 8 * BATCH_BYTES;
 /// How long one batch may take, elections included.
@@ -178,7 +180,11 @@ impl Loader {
 
     fn has_room(&self, shard: Option<ShardId>) -> bool {
         let bytes: usize = self.in_flight.iter().map(|(batch, _)| batch.bytes).sum();
-        let is_free = self.in_flight.iter().all(|(batch, _)| batch.shard != shard);
+        let has_clients = self.engine.host().stride(Chore::Load).is_some();
+        let is_idle = !has_clients && self.catalog.caches.is_empty();
+        let most = if is_idle && shard.is_some() { IDLE_DEPTH } else { 1 };
+        let is_free =
+            self.in_flight.iter().filter(|(batch, _)| batch.shard == shard).count() < most;
         is_free && self.in_flight.len() < IN_FLIGHT && bytes < self.window
     }
 

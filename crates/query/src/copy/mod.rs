@@ -123,10 +123,10 @@ impl CopyIn {
         self.fault.get_or_insert(error.into());
     }
 
-    /// Keeps a `CopyData` message to be loaded with the next, which has arrived, if that saves a request to
-    /// a sequence's holder. Some clients send one for each row. Otherwise it has to be [fed](Self::feed).
+    /// Keeps a `CopyData` message to be loaded with the next, which has arrived. Some clients send one for each row,
+    /// and each would cost a request for locks or numbers. Otherwise it has to be [fed](Self::feed).
     pub fn gather(&mut self, data: &[u8]) -> bool {
-        let is_worth_it = !self.draws.is_empty() && self.fault.is_none();
+        let is_worth_it = self.fault.is_none();
         if is_worth_it {
             self.splitter.push(data);
         }

@@ -10,6 +10,7 @@ mod analysis;
 mod apply;
 mod in_order;
 mod join;
+mod keyed;
 mod lock;
 mod once;
 mod partition;
@@ -101,6 +102,10 @@ impl<'a> Statement<'a> {
         tables: &dyn Tables,
         outlet: Option<&Outlet>,
     ) -> SqlResult<Vec<Row>> {
+        if let (None, Some(keyed)) = (outlet, keyed::Keyed::of(rel, params, self.catalog)) {
+            let rows = keyed.read(tables).await?;
+            return self.budget.charge().add_rows(&rows).map(|()| rows);
+        }
         let (execution, scope) = (self.prepare(rel, false, params, tables)?, Scope::default());
         let operator = execution.operator(&scope);
         let mut rows = operator.run(&execution.plan, &[]);

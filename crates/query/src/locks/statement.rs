@@ -10,7 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use tokio::time::{Instant, timeout_at};
-use tributary_epoch::Epoch;
+use tributary_epoch::{Epoch, ShardId};
 use tributary_schema::{Catalog, Strength, Table, TableId, WhenLocked};
 use tributary_shard::{LockError, LockMark, LockName, Mode, Op, Want, duplicate};
 use tributary_value::{Cause, Row, SqlError, SqlResult, SqlState, Value, key};
@@ -393,6 +393,11 @@ impl<'a> Locking<'a> {
             self.lock_in(table_of(self.catalog, claims)?, &keys, Strength::Update).await?;
         }
         Ok(())
+    }
+
+    /// A shard on which its transaction has locked a row.
+    pub fn home(&self) -> Option<ShardId> {
+        self.locks.locker.home()
     }
 
     pub fn mark(&self) -> LockMark {

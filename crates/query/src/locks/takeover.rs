@@ -34,6 +34,11 @@ impl Locking<'_> {
         self.is_early.load(Relaxed)
     }
 
+    /// Whether another may have kept the statement waiting.
+    pub fn has_waited(&self) -> bool {
+        self.locks.locker.has_waited()
+    }
+
     /// It no longer is.
     pub fn note_news(&self) {
         self.is_early.store(false, Relaxed);

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use tokio::time::timeout_at;
 use tributary_epoch::Epoch;
 use tributary_schema::{Catalog, Declaration, Rel, TableId};
-use tributary_value::{Row, SqlError, SqlResult, SqlState, Value};
+use tributary_value::{Cause, Row, SqlError, SqlResult, SqlState, Value};
 
 use super::{Isolation, Transaction};
 use crate::ambient::{Ambience, Tape};
@@ -39,6 +39,26 @@ impl Transaction {
         } else if self.confirmation == Confirmation::None {
             self.confirmation = Confirmation::Late(epoch);
         }
+    }
+
+    /// Whether `write` needs no [confirmation](Self::confirm) beforehand, since it will most likely not search after all.
+    pub fn confirms_by_itself(&self, write: &PreparedWrite) -> bool {
+        !self.has_snapshot()
+            && !self.is_alone
+            && !self.overlay.holds_any()
+            && write.may_skip_its_search()
+    }
+
+    /// For such a statement that has to search. It has done nothing yet.
+    pub(super) async fn confirm_late(&self, context: &mut Context<'_>) -> SqlResult<()> {
+        let epoch = self.confirmed(context).await?.max(context.epoch);
+        context.epoch = epoch;
+        let changed = || serialization_failure().because(Cause::CatalogChanged);
+        self.engine
+            .cluster()
+            .describes(context.catalog.version, epoch)
+            .then_some(())
+            .ok_or_else(changed)
     }
 
     fn second_opinion(&self) -> Option<Epoch> {

@@ -85,6 +85,9 @@ impl Transaction {
             Some(draft) => draft,
             None => {
                 self.catch_up(context).await?;
+                if self.confirms_by_itself(write) {
+                    Box::pin(self.confirm_late(context)).await?;
+                }
                 self.draft_exactly((write, params), &mut tape, context).await?
             }
         };

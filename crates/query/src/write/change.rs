@@ -137,8 +137,7 @@ impl<'a> Writer<'a> {
     /// One row of `target` for each row of the table that is to change.
     async fn find(&mut self, target: &Rel, set: Option<&[(usize, Expr)]>) -> SqlResult<Vec<Row>> {
         let locking = self.statement.locking();
-        if let Some(locking) = locking.filter(|it| it.follows_changes() && self.write.key.is_some())
-        {
+        if let Some(locking) = locking.filter(|it| self.goes_by_key(it)) {
             return self.find_by_key(locking, set).await.map(Vec::from_iter);
         }
         let mut found =
@@ -152,7 +151,8 @@ impl<'a> Writer<'a> {
         }
         if let Some(locking) = locking.filter(|_| !found.rows.is_empty()) {
             let modes = self.modes_for(set, &found.rows, |expr| found.widen(expr));
-            let changed = self.lock_found(locking, &found.rows, (modes, locking.mark())).await?;
+            let (terms, is_by_key) = ((modes, locking.mark()), self.write.key.is_some());
+            let changed = self.lock_found(locking, &found.rows, terms, is_by_key).await?;
             if !changed.is_empty() {
                 found.recheck(self.table(), &changed).await?;
             }
@@ -188,6 +188,7 @@ impl<'a> Writer<'a> {
         locking: &Locking<'_>,
         rows: &[Row],
         (modes, mark): (&[Mode], LockMark),
+        is_by_key: bool,
     ) -> SqlResult<Changed> {
         let table = self.table();
         let mut keys: Vec<_> = rows.iter().map(|row| (table, encoded_key(table, row))).collect();
@@ -198,8 +199,7 @@ impl<'a> Writer<'a> {
         let mut changed =
             locking.changes_to(table, rows, (Strength::Update, locking.found_at)).await?;
         // Only a search has a confirmed epoch. Any other may lack a deletion from before the statement began.
-        let (keys, is_by_key) =
-            (Vec::from_iter(keys.into_iter().map(|it| it.1)), self.write.key.is_some());
+        let keys = Vec::from_iter(keys.into_iter().map(|it| it.1));
         let deleted = locking.deleted(table, &keys, is_by_key)?;
         let saw_move = locking.saw_move(table, &keys, is_by_key);
         self.draft.saw_deletion = saw_move || !deleted.is_empty();

@@ -29,7 +29,10 @@ impl<'a> Writer<'a> {
         source: &Rel,
         on_conflict: Option<&OnConflict>,
     ) -> SqlResult<()> {
-        let (rows, mut arrivals) = (self.read(source).await?, Vec::new());
+        let (mut rows, mut arrivals) = (self.read(source).await?, Vec::new());
+        if let (Some(locking), None) = (self.statement.locking(), on_conflict) {
+            self.place_keyless(locking, &mut rows);
+        }
         check_recall(source, &self.write.returning, rows.len())?;
         for row in &rows {
             arrivals.extend(self.with_claims(row));
@@ -38,10 +41,9 @@ impl<'a> Writer<'a> {
         let Some(on_conflict) = on_conflict else {
             match self.statement.locking() {
                 Some(locking) => {
-                    if !locking
-                        .try_for_insert(self.table(), arrivals.iter().map(Arrival::key))
-                        .await?
-                    {
+                    let keys = arrivals.iter().map(Arrival::key);
+                    let unknown = keys.filter(|key| !self.known.contains_key(key));
+                    if !locking.try_for_insert(self.table(), unknown).await? {
                         return Ok(());
                     }
                     Box::pin(self.await_claimants(locking, &arrivals, locking.mark())).await?

@@ -11,6 +11,7 @@ mod draft;
 mod enforce;
 mod insert;
 mod keyed;
+mod keyless;
 mod link;
 mod pieces;
 mod react;
@@ -39,9 +40,9 @@ use tributary_value::{
 
 use crate::exec::Statement;
 use crate::locks::reads_unlocked_rows;
-use crate::plan::{self, fixed_value};
+use crate::plan;
 use crate::reach::{Reach, given, reach_of};
-use crate::scalar::{conjuncts, pick, row_size};
+use crate::scalar::{pick, row_size};
 use crate::tables::{encoded_key, spooled, table_of};
 
 /// The most ops, and about the most bytes of rows, that one write keeps in memory. More go in [`pieces`].
@@ -80,6 +81,8 @@ struct RowWrite {
     filter: Option<Expr>,
     /// If that filter names one row: its primary key.
     key: Option<Vec<Expr>>,
+    /// If it names one by a `UNIQUE` instead.
+    claimed: Option<keyed::Claimed>,
     direct: Option<direct::Direct>,
     /// Whether it has a `FOR UPDATE`, or calls for an advisory lock.
     locks: bool,
@@ -451,13 +454,20 @@ impl PreparedWrite {
         matches!(&self.0, Kind::Rows(write) if write.key.is_some())
     }
 
+    /// Whether it [searches](Self::searches) only if it cannot be answered early.
+    pub(crate) fn may_skip_its_search(&self) -> bool {
+        self.shows_only_a_count() && matches!(&self.0, Kind::Rows(it) if it.claimed.is_some())
+    }
+
     /// Whether its answer tells nothing of the stored rows but whether it could write them.
     pub fn shows_only_a_count(&self) -> bool {
         let Kind::Rows(write) = &self.0 else { return false };
         let updates_quietly = matches!(write.action, Action::Update { .. })
             && write.returning.is_empty()
             && !write.is_volatile;
-        write.direct.is_some() && !write.changes_session && (updates_quietly || self.only_inserts())
+        (write.direct.is_some() || write.claimed.is_some())
+            && !write.changes_session
+            && (updates_quietly || self.only_inserts())
     }
 
     /// Its only table, if nothing would show that it had been evaluated before that was locked. An insert
@@ -534,10 +544,7 @@ impl RowWrite {
             Action::Update { target, .. } | Action::Delete { target } => plain_filter(target),
             Action::Insert { .. } => None,
         };
-        let key = filter.as_ref().map(conjuncts).and_then(|terms| {
-            let value = |column: &usize| terms.iter().find_map(|term| fixed_value(*column, term));
-            target.table.key.iter().map(value).collect()
-        });
+        let key = filter.as_ref().and_then(|it| keyed::fixed_values(&target.table.key, it));
         let changes_session = mutation.calls(|it| it == AmbientCall::SetConfig || it.is_advisory());
         let is_volatile = mutation.calls(AmbientCall::is_volatile);
         let has_effects = mutation.calls(AmbientCall::has_effect);
@@ -552,6 +559,7 @@ impl RowWrite {
             returning,
             filter,
             key,
+            claimed: None,
             direct,
             locks,
             changes_session,
@@ -560,7 +568,7 @@ impl RowWrite {
             linked,
             is_partial,
         };
-        write.direct = write.analyse();
+        (write.direct, write.claimed) = (write.analyse(), write.claimed(catalog));
         Ok(write)
     }
 
@@ -573,6 +581,7 @@ impl RowWrite {
             returning: Vec::new(),
             filter: None,
             key: None,
+            claimed: None,
             direct: None,
             locks: false,
             changes_session: false,

@@ -17,7 +17,7 @@ use tributary_schema::{Catalog, TableId};
 use super::handover::{is_sure, swapped};
 use super::horizon::{Backlog, Horizon, Outlook};
 use super::name::{Lock, LockName, Modes, Space};
-use super::needs::{needs, needs_of_table, supplanted};
+use super::needs::{has_drawn_keys, needs, needs_of_table, supplanted};
 use super::register::{Registration, Round, Rounds, TenancyId};
 use super::table::{Granted, Owner, Table};
 use super::tenant::{Supplanted, Tenant, Waiting};
@@ -263,7 +263,11 @@ impl<C> Landlord<C> {
                 return Err(Bar::Held);
             }
             let read = Lock { modes: lock.modes.as_held(), ..lock };
-            holder = holder.filter(|holder| self.table.is_covered(*holder, &read));
+            let is_new = || {
+                matches!(op.verb, Verb::Insert { .. })
+                    && catalog.tables.get(&op.table).is_some_and(|it| has_drawn_keys(it))
+            };
+            holder = holder.filter(|holder| self.table.is_covered(*holder, &read) || is_new());
             written.push((read.name, op));
         }
         if self.table.has_waiters() && !self.register_supplanted(ops, catalog) {

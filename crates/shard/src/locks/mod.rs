@@ -35,5 +35,6 @@ pub(crate) use self::horizon::Outlook;
 pub(crate) use self::landlord::{Inheritance, Input, Landlord, Output};
 pub(crate) use self::name::{Lock, Modes};
 pub use self::name::{LockName, Mode, Space, Want};
+pub use self::needs::has_drawn_keys;
 pub use self::register::{Registration, TenancyId};
 pub(crate) use self::reopenings::Reopenings;

@@ -4,10 +4,18 @@
 
 use std::collections::BTreeSet;
 
-use tributary_schema::{Catalog, TableMode};
+use tributary_schema::{Catalog, Column, Table, TableMode};
+use tributary_value::{AmbientCall, Expr, Function};
 
 use super::name::{Lock, LockName, Mode, Want};
 use crate::protocol::{Disturbance, Expect, OnDuplicate, Op, Verb};
+
+/// Whether it has no primary key, so that each new row gets a hidden one at random.
+pub fn has_drawn_keys(table: &Table) -> bool {
+    let [key] = table.key[..] else { return false };
+    let Column { hidden, default, .. } = &table.columns[key];
+    *hidden && matches!(default, Some(Expr::Call(Function::Ambient(AmbientCall::RandomUuid), _)))
+}
 
 /// The rows that `op` is for, and the modes that it needs of them. `None` if it cannot run.
 pub(super) fn needs(op: &Op, catalog: &Catalog) -> Option<(LockName, &'static [Mode])> {

@@ -253,6 +253,16 @@ impl Tenancies {
         *membership.shards().max_by_key(merit).expect("a cluster has a shard").hashes.start()
     }
 
+    /// One of the shards where `locker` has locked a row.
+    pub(super) fn home_of(&self, locker: u64) -> Option<ShardId> {
+        let state = self.state.lock();
+        let homes = state
+            .by_site
+            .iter()
+            .filter(|(site, it)| site.1 == Kind::Rows && it.vouches_for(locker));
+        homes.map(|(site, _)| site.0).max_by_key(|shard| FxBuildHasher.hash_one((shard.0, locker)))
+    }
+
     /// One for each shard where the party holds anything that needs proof, or with `has_tables`, anything at all.
     pub(super) fn passes(
         self: &Arc<Self>,

@@ -6,7 +6,7 @@
 //!
 //! Invariant: a write passes another's strong lock only by proving that its writer still has its own.
 
-use tributary_epoch::Epoch;
+use tributary_epoch::{Epoch, ShardId};
 use tributary_schema::{TableId, TableMode};
 
 use super::{How, Locker};
@@ -18,6 +18,11 @@ impl Locker {
         let (whole, ledger) = (LockName::table(table), &self.0.book.lock().ledger);
         let lock = |name: &LockName| Want { name: name.clone(), mode: Mode::Table(mode) }.held();
         ledger.within(&whole).any(|name| ledger.covers(&lock(name)))
+    }
+
+    /// A shard on which it has locked a row, and so will have to prove that it has lost nothing.
+    pub fn home(&self) -> Option<ShardId> {
+        self.0.tenancies.home_of(self.0.party.number)
     }
 
     /// What it has to ask for to have `table` in `mode`, if anything.
