@@ -149,3 +149,10 @@ These are listed by the author of the changes, and another who read them found t
 | five that revoke `pg_read_all_settings`, and two that write without a majority | Their nodes have `--allow`. | That is no longer the default. They assert the same. |
 | `tests/following`, `tests/clients` and `tests/known` | The follower's role has `pg_read_all_settings`. | As the guide says. |
 | the scripts for ad29, cl5, fo22, rd2 and rd4 | They were deleted with their fixes. | Each story has a test that must pass. That for cl5 waits until the node has heard of the hang-up. The script did not, and still showed the defect in one run of three. |
+
+## For writes of millions of rows
+
+| test | change | why |
+| --- | --- | --- |
+| the large `INSERT` in `query/tests/query/paths.rs` | It is refused only with `RETURNING`. | The plain one now succeeds, which `isolation/large.rs` checks. |
+| `a_copy_that_fails_leaves_no_row` | Its `COPY` of 260,000 rows is refused for having one shard key, and with the old hint under `REPEATABLE READ`. It has one more case. | As strict: each must leave no row. |

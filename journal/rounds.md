@@ -73,8 +73,7 @@ The last is why smaller writes now stay whole when nobody else is there.
 - **Maintenance pulls whole keys** when the write shows: see [the change log](change-log.md#what-is-left). That is the next thing to remove.
 - **Not tried:** rounds of 1,024 rows, and rests four times as long for outcomes that nobody waits for. Outcomes were three fifths of the applying just after the write showed.
 - **Not measured:** more than 50,000 rows beside load, a large `DELETE` or `INSERT`, and one key's rows. Tests in simulated time show only that those are right.
-- There is no planted bug for rounds, and the history check makes no write large enough to have them. A quarter of the cramped seeds of the simulator divide small ones.
+- The history check makes no write large enough to have rounds. The simulator divides small ones, and must catch `RoundsCommitApart`.
 - **Rows of one shard hash are still one entry.** Their sources depend on each other, so a later round would have to see the earlier ones.
-- **The limit of 96 MiB is the gateway's memory now, and no longer a log entry's.** It has not been raised, so 250,000 of Quillhouse's threads are still refused. Writes of millions of rows need the gateway to make its rounds as it reads, and more than 256 of them.
+- The limit of 96 MiB was the gateway's memory: see [spools](spools.md).
 - Ordinary transactions could lock only their own tables too. That changes what old entries do, so it needs new rules.
-- Rounds have no planted bug, and no case in the history check. A large `DELETE`, `INSERT … SELECT` and a write to one hot key have not been timed beside load.

@@ -374,7 +374,13 @@ async fn a_copy_that_fails_leaves_no_row() {
     for (query, data, state) in [
         ("COPY votes FROM STDIN\0", lines(30_000) + "x\ty\n", "22P02"),
         ("COPY votes FROM STDIN; SELECT 1 / 0\0", lines(2), "22012"),
-        ("COPY votes FROM STDIN\0", lines(260_000), "tributary.copy_in_batches"),
+        ("COPY votes FROM STDIN\0", lines(260_000), "have one shard key"),
+        ("COPY votes FROM STDIN\0", lines(260_000) + "x\ty\n", "22P02"),
+        (
+            "BEGIN ISOLATION LEVEL REPEATABLE READ; COPY votes FROM STDIN\0",
+            lines(260_000),
+            "tributary.copy_in_batches",
+        ),
     ] {
         let mut client = connect(&nodes[2]).await;
         send(&mut client, b'Q', query).await;

@@ -114,7 +114,7 @@ async fn only_what_is_kept_counts_against_memory() {
     client.ok("INSERT INTO b SELECT 1, n, 1 FROM generate_series(1, 5000) n").await;
     assert_eq!(client.fails("UPDATE b SET s = repeat('x', 10000000 + k)").await, "54000");
     let many = "INSERT INTO a (id) SELECT generate_series FROM generate_series(1, 300000)";
-    assert_eq!(client.fails(many).await, "54000");
+    assert_eq!(client.fails(&format!("{many} RETURNING id")).await, "54000");
 }
 
 #[tokio::test(start_paused = true)]

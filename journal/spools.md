@@ -1,0 +1,39 @@
+# A write too large for memory goes by way of the disk
+
+[Rounds](rounds.md) kept a large write out of one log entry, but the gateway still held all of it, so the limit stayed at 250,000 rows and 96 MiB. `pgbench -i` failed from scale 3.
+
+## Options
+
+| | for | against |
+| --- | --- | --- |
+| Write a shadow table, and swap it in | No new protocol. | It costs the whole table for any large write, and every cache of the table starts again. |
+| Read in the order of hashes, and send each round at once | No disk. | Only for a scan that keeps its keys. `COPY`, `INSERT … SELECT` and unique values come in any order. |
+| Let a later round see the earlier ones | Any order. | It changes what every log entry does, and the sources of a hash would be computed many times. |
+| **Sort the ops by hash on the gateway's disk** | The rounds, their locks and their one frame stay as they are. | The disk, and nothing is prepared until all is read. |
+
+## How it goes
+
+1. A statement runs as usual. If it passes the limits of memory, and is of a kind that can be done in pieces, it starts again (`query/src/write/pieces.rs`). A `COPY` carries on with what it has.
+2. Each piece is checked and turned into ops, which a spool sorts in runs of 16 MiB (`shard/src/client/spool.rs`). Its file has no name, so a crash leaves nothing.
+3. At the commit, each round takes a stretch of hashes from every run. An update carries the row that it expects, so a row that changed meanwhile refuses the write.
+4. A lone statement first tries without a lock, so the site's other writes to the table go on. If that is refused it locks the table and runs again. Inside `BEGIN` it locks at once, since it cannot run again at the commit.
+
+## What else had to be bounded
+
+- **A transaction's id** had room for 256 rounds. One bit now marks a long one, which has 2,048. No stored type changed, and the sequencer counts such rounds apart from other writes.
+- **The deadline** is a minute after the latest round, and no longer after the first. A gateway that gives up aborts its rounds at once.
+- **Replicas kept every prepared round in memory.** A prepare now keeps an outline, and its record is read from the store when it is needed.
+- **A row lock waited for any round** that covered its hash, whatever the table.
+
+## What went wrong
+
+- `pgbench` sends a message for each row, and `COPY` handled each alone: the first 250,000 rows took longer than the other 750,000. Messages are now gathered.
+- `pgbench -i` adds its primary keys afterwards, which makes them unique values over a drawn key. On such tables TPC-B made 716 a second against 2,500. An `UPDATE` by a unique value now takes the path of one by key.
+
+## What is left
+
+- The first attempt's work is thrown away: up to 250,000 rows.
+- A ranking, or a pull of a whole key, decodes every round that it passes.
+- A writer of a row that is already prepared waits for the whole write, and may time out with `40001`.
+- `ALTER TABLE … ADD PRIMARY KEY` claims 512 rows at a time, one batch after another: 30 s for a million rows.
+- After DDL that was rolled back to a savepoint, a large write still gets `54000`.
