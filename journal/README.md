@@ -37,7 +37,7 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 - [Hits come first](overload.md), [a bound for every queue](queue-bounds.md), [a line to each peer](lines.md), and [a budget for every evaluation](budgets.md)
 - [Keeping the process near its memory budget](memory.md)
 - [What readers wait for when a node dies](failover.md), and [not waiting for a shard that has no majority](lost-shard.md)
-- [A leader that keeps standing still](stalling-leaders.md)
+- [A leader that keeps standing still](stalling-leaders.md), and [moving a slow node's clients](moving-clients.md)
 
 **Speed**
 

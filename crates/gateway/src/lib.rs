@@ -12,6 +12,7 @@
 mod activity;
 mod advice;
 mod automatic;
+mod balance;
 mod cancel;
 mod claims;
 mod codec;
@@ -59,6 +60,8 @@ pub enum Risk {
 #[derive(Clone, Debug)]
 pub struct Config {
     pub max_connections: usize,
+    /// Whether an overloaded node sends its clients to others, by way of their load balancer.
+    pub balances: bool,
     /// The most that `tributary.max_staleness` can allow a session.
     pub max_staleness: Duration,
     /// What the operator accepts in front of a PostgreSQL.
@@ -73,6 +76,7 @@ impl Default for Config {
     fn default() -> Config {
         Config {
             max_connections: 10_000,
+            balances: true,
             max_staleness: Duration::ZERO,
             risks: Vec::new(),
             secrets: None,
@@ -99,6 +103,7 @@ struct Shared {
     sampler: sampler::Sampler,
     connections: wire::Connections,
     pids: activity::peers::Pids,
+    balance: balance::Balance,
     /// For the large results that clients have yet to take.
     results: Arc<codec::Pool>,
     /// DDL from one node takes turns, rather than lose races for the catalog to itself.
@@ -173,6 +178,7 @@ impl Gateway {
             sampler: sampler::Sampler::default(),
             connections: wire::Connections::new(&host, config.max_connections),
             pids: activity::peers::Pids::new(cluster.node_id(), host.random()),
+            balance: balance::Balance::new(&host),
             results: Arc::default(),
             ddl_turn: tokio::sync::Mutex::new(()),
             parsing_turns: Arc::new(tokio::sync::Semaphore::new(2)),
@@ -187,6 +193,7 @@ impl Gateway {
             views,
         });
         shared.host.spawn(claims::mend_after_losses(shared.cluster.clone(), shared.engine.clone()));
+        balance::start(&shared, config.balances);
         cancel::answer_peers(&shared);
         activity::peers::answer(&shared);
         ledger::answer_peers(&shared);

@@ -40,7 +40,7 @@ use crate::workers::{Socket, Workers};
 use crate::{Address, Host, Lane, Transport};
 
 /// Names the protocol and its version.
-const MAGIC: [u8; 8] = *b"tribut\x00\x0b";
+const MAGIC: [u8; 8] = *b"tribut\x00\x0c";
 /// How an alert and a handshake begin.
 const TLS_RECORDS: [u8; 2] = [0x15, 0x16];
 /// Allows for one lost `SYN`, which the kernel repeats after a second.

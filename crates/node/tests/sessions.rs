@@ -15,6 +15,8 @@ mod draws;
 mod hits;
 #[path = "sessions/long_keys.rs"]
 mod long_keys;
+#[path = "sessions/moves.rs"]
+mod moves;
 #[path = "sessions/portals.rs"]
 mod portals;
 #[path = "sessions/slides.rs"]

@@ -11,13 +11,14 @@ use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use axum::Router;
 use axum::extract::{Request, State};
 use axum::http::uri::Authority;
 use axum::http::{StatusCode, header};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use axum::{Extension, Router};
+use hyper::ext::ReasonPhrase;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -39,8 +40,8 @@ pub const PATIENCE: Duration = Duration::from_secs(10);
 
 /// Why a node is not ready, if all is well with the cluster itself.
 pub const NO_POSTGRES: &str = "cannot reach PostgreSQL\n";
-/// They tell nothing, and anyone may ask.
-pub const PROBES: [&str; 3] = ["/healthz", "/readyz", "/upz"];
+/// They tell nothing of the data, and anyone may ask.
+pub const PROBES: [&str; 4] = ["/healthz", "/readyz", "/upz", "/weight"];
 pub const METRICS: &str = "/metrics";
 
 /// A running process, which becomes a node once it has joined its cluster.
@@ -68,6 +69,7 @@ pub async fn serve(listener: TcpListener, process: Arc<Process>, is_insecure: bo
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(ready))
         .route("/upz", get(up))
+        .route("/weight", get(weight))
         .route(METRICS, get(metrics));
     let routes = routes.with_state(process.clone());
     if let Some(secrets) = process.secrets.clone() {
@@ -126,19 +128,34 @@ async fn overview(State(process): State<Arc<Process>>) -> Result<impl IntoRespon
     Ok(([(header::CONTENT_TYPE, "application/json")], node.dashboard.overview().await))
 }
 
+/// The node's weight for a load balancer, or why it should be sent no clients.
+async fn standing(process: &Process) -> Result<u8, &'static str> {
+    match process.node.get() {
+        _ if process.stopping.get().is_some() => Err("stopping\n"),
+        None => Err("waiting to join a cluster\n"),
+        Some(node) if !node.gateway.may_answer() => Err("cut off from the sequencer\n"),
+        Some(node) if !node.gateway.follow().freshness().can_serve().await => Err(NO_POSTGRES),
+        Some(node) if !node.shards.is_warm() => Err("warming up\n"),
+        Some(node) => match node.gateway.weight() {
+            0 => Err("overloaded, while other nodes have room\n"),
+            weight => Ok(weight),
+        },
+    }
+}
+
+/// The status line has it too, since HAProxy's `agent-check` reads only the first line of an answer.
+async fn weight(State(process): State<Arc<Process>>) -> impl IntoResponse {
+    let weight = format!("{}%", standing(&process).await.unwrap_or(0));
+    let reason = ReasonPhrase::try_from(weight.as_bytes()).expect("it is plain text");
+    (Extension(reason), weight + "\n")
+}
+
 /// A stopped shard is named, but leaves the node ready. All nodes see it alike, and a balancer that took them
 /// all away would stop the sound shards too.
 async fn ready(State(process): State<Arc<Process>>) -> impl IntoResponse {
-    let (code, verdict) = match process.node.get() {
-        _ if process.stopping.get().is_some() => (StatusCode::SERVICE_UNAVAILABLE, "stopping\n"),
-        Some(node) if !node.gateway.may_answer() => {
-            (StatusCode::SERVICE_UNAVAILABLE, "cut off from the sequencer\n")
-        }
-        Some(node) if !node.gateway.follow().freshness().can_serve().await => {
-            (StatusCode::SERVICE_UNAVAILABLE, NO_POSTGRES)
-        }
-        Some(_) => (StatusCode::OK, "ready\n"),
-        None => (StatusCode::SERVICE_UNAVAILABLE, "waiting to join a cluster\n"),
+    let (code, verdict) = match standing(&process).await {
+        Ok(_) => (StatusCode::OK, "ready\n"),
+        Err(why) => (StatusCode::SERVICE_UNAVAILABLE, why),
     };
     let stoppages = process.node.get().into_iter().flat_map(|node| node.cluster.stoppages());
     (code, stoppages.fold(verdict.to_owned(), |text, stoppage| format!("{text}{stoppage}\n")))

@@ -1,6 +1,6 @@
 //! The HTTP port of a secure node: the same routes, behind TLS and the passwords of SQL's roles.
 //!
-//! Invariant: only the two probes answer without a password, or without TLS. The check wraps the
+//! Invariant: only the probes answer without a password, or without TLS. The check wraps the
 //! whole router, so a route cannot be added outside it.
 //!
 //! Monitoring matters most when a node cannot tell which roles there are, and in front of a PostgreSQL it

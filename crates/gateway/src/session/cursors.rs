@@ -42,6 +42,10 @@ fn no_such_cursor(name: &str) -> SqlError {
 }
 
 impl Cursors {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn description(&self, name: &str) -> Option<&RowDescription> {
         self.0.get(name).map(|cursor| &cursor.description)
     }

@@ -288,6 +288,13 @@ impl Session {
             && self.watching.watches().is_none()
     }
 
+    /// Outside a transaction: whether it has no cursor, and any node would show a new session all that it has seen.
+    pub(crate) fn is_free_to_move(&mut self) -> bool {
+        self.cursors.is_empty()
+            && self.caller.doubt().is_none()
+            && self.shared.cluster.has_settled(self.caller.progress.epoch())
+    }
+
     fn may_hold_locks(&self) -> bool {
         self.blocks.is_open() || self.canceller().advisory.get().is_some()
     }

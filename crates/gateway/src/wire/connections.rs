@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::task::{Poll, Waker};
 
 use parking_lot::Mutex;
@@ -23,6 +23,7 @@ pub struct Connections {
     /// By process id and secret key, as the protocol calls the two halves.
     open: Mutex<BTreeMap<u64, Connection>>,
     count: Gauge,
+    arrivals: AtomicUsize,
     closing: AtomicBool,
     one_left: Notify,
     /// See [`Connections::make_way`].
@@ -48,6 +49,7 @@ impl Connections {
             limit,
             open: Mutex::default(),
             count: host.metrics().gauge("tributary_connections", "Open client connections."),
+            arrivals: AtomicUsize::new(0),
             closing: AtomicBool::new(false),
             one_left: Notify::new(),
             door: Semaphore::new(host.threads()),
@@ -81,6 +83,7 @@ impl Connections {
         let key = random >> 1;
         open.insert(key, Connection { canceller, task });
         self.count.set(open.len() as f64);
+        self.arrivals.fetch_add(1, Ordering::Relaxed);
         Ok(Listing { connections: self, key, _login: Login::of(role) })
     }
 
@@ -96,6 +99,15 @@ impl Connections {
         let open = self.open.lock();
         let found = open.range(first..=last | u64::from(u32::MAX));
         found.map(|(_, it)| (it.canceller.clone(), it.task.clone())).collect()
+    }
+
+    pub fn count(&self) -> usize {
+        self.open.lock().len()
+    }
+
+    /// How many have ever been admitted.
+    pub fn arrivals(&self) -> usize {
+        self.arrivals.load(Ordering::Relaxed)
     }
 
     /// Whether the node is shutting down. [`Connections::close_all`] wakes every connection's task to see that.

@@ -56,10 +56,15 @@ const LARGE_RESULT_PATIENCE: Duration = Duration::from_secs(60);
 const OVERDRAWN_PATIENCE: Duration = Duration::from_secs(1);
 /// That is 40 MiB a second, which any client that is reading at all keeps up on a local network.
 const OVERDRAWN_MEBIBYTE: Duration = Duration::from_millis(25);
+/// Between a last reply and the error that ends its connection, unless a request comes. If both are read together,
+/// libpq takes the error for a notice, and fails the next statement without its code.
+const PARTING_PAUSE: Duration = Duration::from_millis(20);
+/// Long enough for a reply to arrive although a packet of it is lost.
+const PARTING_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Why a connection ends.
 enum Closed {
-    /// Or by a node that is stopping, between two requests.
+    /// Or by the node between two requests, with nothing more to say.
     ByClient,
     /// The client is told.
     Fatal(SqlError),
@@ -184,6 +189,13 @@ async fn converse(
                 statements = 0;
             }
             let is_plain = input.is_empty() && protocol.waits_only_for_its_client();
+            if is_plain
+                && shared.balance.has_tickets()
+                && protocol.is_free_to_move()
+                && let Some(error) = shared.balance.take_ticket()
+            {
+                return Box::pin(see_off(stream, protocol, error)).await;
+            }
             if is_plain && poll_fn(|it| Poll::Ready(send_at_once(it, stream, protocol))).await? {
                 protocol.session.caller.forget_assurance();
                 spare::give(Use::Output, &mut protocol.session.out.0);
@@ -268,6 +280,25 @@ async fn exchange(
     }
     spare::take(Use::Output, &mut protocol.session.out.0);
     Ok(())
+}
+
+/// Sends the last reply, and ends the connection. A request that follows is read and ignored: to close the socket on it
+/// would reset the connection, which could take the reply with it.
+async fn see_off(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    protocol: &mut Protocol,
+    why: SqlError,
+) -> Result<(), Closed> {
+    send(stream, protocol).await?;
+    _ = tokio::time::timeout(PARTING_PAUSE, stream.read_u8()).await;
+    protocol.session.out.fatal(&why);
+    send(stream, protocol).await?;
+    let parting = async {
+        stream.shutdown().await?;
+        tokio::io::copy(stream, &mut tokio::io::sink()).await
+    };
+    _ = tokio::time::timeout(PARTING_PATIENCE, parting).await;
+    Err(Closed::ByClient)
 }
 
 /// Sends as much as the client takes without a wait, and returns whether that was all. [`send`] sends the rest.

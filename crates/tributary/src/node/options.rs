@@ -115,6 +115,9 @@ pub struct Options {
     /// Let workers sleep between reads even when busy: less CPU at middling load, but slower reads
     #[arg(long, env = "TRIBUTARY_NO_POLLING")]
     pub(super) no_polling: bool,
+    /// Stay ready and keep all clients when overloaded. For a load balancer that has only some of the nodes of this role and zone
+    #[arg(long, env = "TRIBUTARY_NO_BALANCING")]
+    no_balancing: bool,
     /// Clients beyond this many are turned away
     #[arg(long, value_name = "N", default_value_t = Config::default().gateway.max_connections, env = "TRIBUTARY_MAX_CONNECTIONS")]
     pub(super) max_connections: usize,
@@ -210,6 +213,7 @@ impl Options {
         let splitting = Splitting { bytes, operations: self.split_load };
         config.cluster.splitting = (!self.no_auto_split).then_some(splitting);
         config.gateway.max_connections = self.max_connections;
+        config.gateway.balances = !self.no_balancing;
         config.gateway.max_staleness = self.max_staleness;
         let risks = RISKS.iter().zip([Risk::MinorityWrites, Risk::UnseenLibraries]);
         let allowed = risks.filter(|(name, _)| self.allow.iter().any(|it| it == *name));

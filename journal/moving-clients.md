@@ -1,0 +1,40 @@
+# A slow node's clients move
+
+**The problem.** On [40 servers](fourth-large-run.md) the four slowest machines had lost 21 to 42% of their time to other tenants. Their clients waited 26 to 51 s, beside machines with room.
+No design inside the cluster helps those clients, since their requests wait in that node's sockets. And a load balancer only places *new* connections, of which a pool makes none.
+
+## What was built
+
+`gateway/src/balance/` weighs the node once a second. The rules are in [the recipe for HAProxy](../deploy/haproxy.cfg).
+
+- **The signal is how long requests lie in their sockets,** by the kernel's stamps. It sees overload, stalls and a shortage of cores alike, and it is what the clients feel. CPU would not do: stolen time looks idle.
+- **Only a node that suspects itself asks,** and then eight peers a second. So nothing is sent in a healthy cluster, and the cost does not grow with its size.
+- **The next connections to be answered are the ones to go.** That picks them by their load, so the fewest are ended. It costs a request one load of a counter.
+- **The error follows the reply by 20 ms,** or answers the next request if that comes sooner. A pool that watches or tests its connections finds it by itself. The node then reads and ignores whatever still comes, for a second. To close on unread data would reset the connection, and could lose that reply.
+- **`/weight` needs no port of its own.** HAProxy's agent check reads one line and ignores words that it does not know, so the status line is `200 75%`.
+
+## Doing no harm by default
+
+An ended connection is an error for a client that does not retry, and a node that is not ready can be an outage. So each of these has a guard, and none needs a flag:
+
+| the set-up | what would go wrong | the guard |
+| --- | --- | --- |
+| no balancer | clients come straight back | Nothing happens unless this node and its peers are being probed. |
+| probes, but clients that connect directly | the same | If over half come back, it rests for 4 s, and then for twice as long each time. |
+| everything is overloaded | no node is ready | Half of the peers must have room, and a peer with room is ready. |
+| only cache nodes behind the balancer, or one balancer for each zone | idle stores, or another zone, count as room | Peers are of the same role and zone. |
+
+Any other subset needs `--no-balancing`.
+
+## Options that were not taken (reasoned)
+
+- *Ending the connections that have been idle longest.* Pools would notice more of those unseen, but they carry no load.
+- *Answering a read with the error,* so that no write is ever in doubt for its client. Every move would then fail a statement, where a pool that tests its connections now sees next to none.
+- *Using the [judge of slowness](one-judge.md).* It ignores a node that is only busy, which is the commonest case here, and it lets only a minority be late.
+- *Passing a slow node's requests on to a peer.* The kernel's two calls are half of a read, and that would double them.
+
+## Wrong guesses
+
+- A node without clients was judged by how long its peers' messages waited. When all three nodes were stopped in step, no message arrived during a stall, so the empty one seemed to have room and the others ended connections for it. The test with HAProxy found that.
+  It now goes by how late its own timers are, at uneven intervals.
+- The error first left in one packet with the reply, to be found soonest. libpq then took it for a notice, and failed the next statement with no code. The benchmark's lean client would have taken it for the outcome of the statement before.
