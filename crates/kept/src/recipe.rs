@@ -13,7 +13,7 @@ use tributary_follow::Sign;
 use tributary_upstream::{Rows, identifier, literal};
 
 use crate::census::Census;
-use crate::facts::{Facts, Relation};
+use crate::facts::Facts;
 use crate::pins::{Boundary, Pin, Place, Scans, Values};
 use crate::steps::{Ground, MAX_ROWS, Step, sources};
 use crate::tree::Node;
@@ -40,8 +40,6 @@ pub struct Recipe {
     pub relations: Vec<u32>,
     /// Whether some are beneath others, so that the query's values decide which it locks.
     pub has_partitions: bool,
-    /// Their names in SQL, if the query locks them all and its role may do the same.
-    pub lockable: Option<Vec<String>>,
     /// Whether a constant or a parameter is of a type that is not built in, such as an enum.
     pub may_be_given_labels: bool,
     /// The application's own that the query reads, whose values are part of a result's key.
@@ -136,15 +134,11 @@ impl<'t> Study<'t> {
         }
         let unpinned =
             (0..ground.tables.len()).filter(|it| steps.iter().all(|step| step.scan != *it));
-        let has_partitions = facts.relations.values().any(|it| it.family.len() > 1);
-        let name_to_lock =
-            |it: &Relation| (it.may_read && !has_partitions).then(|| it.name.clone());
         Ok(Recipe {
             scout: draft.sql(),
             scouts_tables: !draft.tables.is_empty() || !scans.boundaries.is_empty(),
             relations: facts.relations.keys().copied().collect(),
-            has_partitions,
-            lockable: facts.relations.values().map(name_to_lock).collect(),
+            has_partitions: facts.relations.values().any(|it| it.family.len() > 1),
             may_be_given_labels: census.given_types.iter().any(|oid| *oid >= 16384),
             settings: census.settings.iter().cloned().collect(),
             is_permitted: facts.is_permitted,

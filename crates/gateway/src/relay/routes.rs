@@ -15,7 +15,7 @@ use tributary_follow::{Admitted, tables_of};
 use tributary_scan::Traits;
 use tributary_schema::{Aggregate, AggregateFunction, Catalog, Field, Query, Rel};
 use tributary_sql::{Parsed, Statement};
-use tributary_upstream::{Message, identifier};
+use tributary_upstream::Message;
 use tributary_value::planning::{self, Limits};
 use tributary_value::resolve::postgres::{self, Kind};
 use tributary_value::wire::Format;
@@ -60,8 +60,6 @@ pub struct Cached {
     pub prepared: Prepared,
     pub admitted: Admitted,
     pub tables: Vec<u32>,
-    /// Theirs, in SQL.
-    pub names: Vec<String>,
     /// What PostgreSQL took over it before it got an automatic cache. `None` if its cache was asked for.
     pub usual: Option<Duration>,
     /// Whether it needs no index but their primary keys.
@@ -229,7 +227,6 @@ impl Cached {
         let prints_intervals = stored.any(|column| is_interval(column.ty))
             || query.columns.iter().any(|field| is_interval(field.ty))
             || prepared.spells_interval;
-        let names = tables.iter().map(|name| format!("public.{}", identifier(name))).collect();
         let motives = prepared.cache_names().map(|name| upstream.caches.get(name)?.motive.as_ref());
         let usual = motives.map(|it| Some(it?.mean_time)).min().flatten();
         let (tables, reads_dates) =
@@ -245,7 +242,6 @@ impl Cached {
             prepared,
             admitted,
             tables,
-            names,
             usual,
             named_enums,
             prints_intervals,

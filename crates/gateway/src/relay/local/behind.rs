@@ -61,7 +61,7 @@ impl<C: Client> RelayedSession<'_, C> {
     fn is_sooner_upstream(&self, route: &Route) -> bool {
         let untried = route.cached.as_ref().filter(|it| it.goes_by_key).map(|_| Duration::ZERO);
         let usual = route.account(self.shared()).mean_time().or(untried);
-        self.errand.runs < 2
+        self.errand.is_lone_read
             && self.talk.status() == b'I'
             && usual.is_some_and(|usual| {
                 self.reader.detour + LEAST_BARRIER + usual < self.freshness().barrier_time()

@@ -10,15 +10,14 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use tokio::time::Instant;
-use tributary_follow::{Floor, LocalTime};
+use tributary_follow::Floor;
 use tributary_scan::Traits;
-use tributary_value::SqlState;
 
 use super::{Attempt, Draft, OrRelay, Stop, Toll, require};
 use crate::codec::{Body, messages};
 use crate::relay::asking::is_interruption;
 use crate::relay::conversation::{put_own_plan, put_own_statement};
-use crate::relay::routes::{Cached, Route};
+use crate::relay::routes::Route;
 use crate::relay::{Client, Ended, RelayedSession};
 
 /// A syntax error, which says in PostgreSQL's log why it was sent.
@@ -33,8 +32,6 @@ const IDLE_SHARE: u32 = 100;
 pub(super) struct Block {
     /// The first read to be served in it, whose account has its locks and its hits.
     pub opener: Option<Arc<Route>>,
-    /// When it last got a lock at once, which raised no floor.
-    pub locked_at: LocalTime,
     /// Whether a statement has looked as if it wrote, locked or set something.
     pub is_spoiled: bool,
 }
@@ -125,53 +122,18 @@ impl<C: Client> RelayedSession<'_, C> {
         if is_there { Ok(()) } else { Ok(self.lose_upstream().await?) }
     }
 
-    /// Takes the locks that running a query would, of which those on these `relations` are sure.
+    /// Has PostgreSQL plan a query, which locks its `relations` as running it would. The read must then show
+    /// what those who held the locks have committed, even if they had let go already: while the transaction
+    /// has its locks, a table that is written only under `LOCK TABLE` must not be seen to change.
     pub(super) async fn lock(
         &mut self,
         route: &Arc<Route>,
-        query: (&[u8], Option<&[u8]>),
-        relations: &[u32],
-        names: Option<&[String]>,
-    ) -> Attempt<()> {
-        let (began, mut toll) = (Instant::now(), Toll::Lock);
-        let names = names.filter(|it| !it.is_empty() && self.errand.runs > 0);
-        if !(names.is_some() && self.lock_at_once(names.unwrap_or_default()).await?) {
-            self.lock_by_planning(query).await?;
-            toll = Toll::Plan;
-        }
-        self.reader.heard = Some(Instant::now());
-        self.talk.locked.extend(relations);
-        let (price, shared) = (self.pay(toll, began.elapsed()), self.shared());
-        let opener = self.reader.block.opener.get_or_insert_with(|| route.clone());
-        opener.account(shared).note_lock_in_block(price);
-        Ok(())
-    }
-
-    /// Returns whether nobody was in the way. The session has then learnt of no commit, and its floor stays.
-    async fn lock_at_once(&mut self, names: &[String]) -> Attempt<bool> {
-        let mut query = BytesMut::new();
-        // After a query, a transaction can no longer change its level.
-        put_own_plan(&mut query, b"SELECT\0\0\0", None);
-        let lock = format!("LOCK ONLY {} IN ACCESS SHARE MODE NOWAIT", names.join(", ONLY "));
-        let answer = self.inquire_after(&query, &lock).await?;
-        self.reader.block.locked_at = self.freshness().now();
-        match answer {
-            Err(error) if error.state == SqlState::QUERY_CANCELED || self.talk.status() == b'E' => {
-                Err(Stop::Cancelled(error))
-            }
-            answer => Ok(answer.is_ok()),
-        }
-    }
-
-    /// Planning waits for each lock in the query's own order. The read must then show what their holders have committed.
-    async fn lock_by_planning(
-        &mut self,
         (definition, binding): (&[u8], Option<&[u8]>),
+        relations: &[u32],
     ) -> Attempt<()> {
-        let mut plan = BytesMut::new();
+        let (mut plan, began) = (BytesMut::new(), Instant::now());
         put_own_plan(&mut plan, definition, binding);
-        let question = "SELECT pg_catalog.pg_current_snapshot()";
-        let answer = self.inquire_after(&plan, question).await?;
+        let answer = self.inquire_after(&plan, "SELECT pg_catalog.pg_current_snapshot()").await?;
         let snapshot = match answer {
             Err(error) if is_interruption(&error) || self.talk.status() == b'E' => {
                 return Err(Stop::Cancelled(error));
@@ -179,28 +141,25 @@ impl<C: Client> RelayedSession<'_, C> {
             // The client's own statement may not fail, as when it was prepared with other types.
             answer => answer.or_relay()?.pop().and_then(|mut row| row.pop()??.parse().ok()),
         };
-        self.see_locks(Floor { moment: self.freshness().now(), snapshot });
-        Ok(())
-    }
-
-    /// Has its reads show all that was committed before it got its locks.
-    pub(super) fn see_locks(&mut self, floor: Floor) {
-        if self.standing.is_monotonic()
-            && self.staleness().is_zero()
-            && floor.moment > self.seen.moment
-        {
-            self.seen = floor;
+        if self.standing.is_monotonic() && self.staleness().is_zero() {
+            self.seen = Floor { moment: self.freshness().now(), snapshot };
             self.freshness().look_ahead(&self.seen);
         }
+        self.reader.heard = Some(Instant::now());
+        self.talk.locked.extend(relations);
+        let (price, shared) = (self.pay(Toll::Lock, began.elapsed()), self.shared());
+        let opener = self.reader.block.opener.get_or_insert_with(|| route.clone());
+        opener.account(shared).note_lock_in_block(price);
+        Ok(())
     }
 
     /// Both of those, for the tables of a cache.
     pub(super) async fn lock_tables(&mut self, route: &Arc<Route>, draft: &Draft) -> Attempt<()> {
-        let Cached { tables, names, .. } = route.cached.as_deref().or_relay()?;
+        let tables = &route.cached.as_ref().or_relay()?.tables;
         if !self.must_lock(tables, draft)? {
             return Ok(());
         }
-        Box::pin(self.lock(route, (&route.definition, None), tables, Some(names))).await?;
+        Box::pin(self.lock(route, (&route.definition, None), tables)).await?;
         // The wait may have outlasted the node's lease, or the session's vetting.
         self.note_lapse();
         self.permit(route).map(drop)

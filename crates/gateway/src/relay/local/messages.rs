@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use smallvec::SmallVec;
-use tributary_follow::{Floor, is_array_of_enum};
+use tributary_follow::is_array_of_enum;
 use tributary_kept::Kept;
 use tributary_scan::{Kind, Traits};
 use tributary_schema::Catalog;
@@ -45,11 +45,7 @@ enum Action {
 impl<C: Client> RelayedSession<'_, C> {
     pub(super) async fn run_batch(&mut self, batch: &[u8], draft: &mut Draft) -> Attempt<()> {
         require(self.login.following.is_some())?;
-        self.errand.runs = messages(batch).filter(|it| b"EQ".contains(&it[0])).take(2).count();
-        if self.errand.runs == 0 && !self.talk.locked.is_empty() {
-            // A description has to hold for as long as the locks do.
-            self.see_locks(Floor { moment: self.reader.block.locked_at, snapshot: None });
-        }
+        self.errand.is_lone_read = messages(batch).filter(|it| it[0] == b'E').nth(1).is_none();
         let start = self.out.0.len();
         for message in messages(batch) {
             let (tag, mut body) = (message[0], Body(&message[5..]));

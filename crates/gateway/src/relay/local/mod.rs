@@ -74,8 +74,8 @@ pub struct Reader {
 /// The batch at hand.
 #[derive(Default)]
 pub struct Errand {
-    /// How many statements it runs, counting up to two.
-    runs: usize,
+    /// Whether it runs nothing but one read.
+    is_lone_read: bool,
     /// Whether PostgreSQL has been heard from for its sake.
     has_knocked: bool,
     /// When it began to wait for anything of ours.

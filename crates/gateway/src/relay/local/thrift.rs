@@ -25,7 +25,6 @@ const MOST_OWED: Duration = Duration::from_millis(20);
 pub enum Toll {
     Brief,
     Lock,
-    Plan,
     Recheck,
     Vetting,
     /// The quickest is nearly all for what it runs beside its query.
@@ -34,7 +33,7 @@ pub enum Toll {
 
 /// The least time of each on this node, in nanoseconds, or zero.
 #[derive(Default)]
-pub struct Tolls([AtomicU64; 6]);
+pub struct Tolls([AtomicU64; 5]);
 
 impl<C: Client> RelayedSession<'_, C> {
     /// For a question that has taken this `time`, or zero if it was not timed. Returns what it is charged.

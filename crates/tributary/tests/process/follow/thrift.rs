@@ -129,20 +129,20 @@ async fn automatic_caches_rest_while_they_lose_but_for_costly_reads_and_those_as
 }
 
 #[tokio::test]
-async fn a_lock_that_is_free_waits_for_no_barrier_and_fixes_the_level() {
+async fn a_read_that_got_its_lock_at_once_shows_the_last_holders_commit() {
     let pair = Pair::start(1).await;
-    let (client, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
+    let (client, holder) = (pair.through(0, "app").await, pair.direct("app").await);
     run(&client, TABLE).await;
-    until("a hit in a transaction while no barrier passes", async || {
-        pair.expect_cached(&client, READ, "0").await;
-        run(&admin, "BEGIN; SELECT txid_current(); COMMIT; BEGIN; LOCK pg_enum").await;
-        let before = pair.cached_reads(0);
+    pair.expect_cached(&client, READ, "0").await;
+    let (mut n, before) = (0, pair.cached_reads(0));
+    until("twenty hits", async || {
+        n += 1;
         run(&client, "BEGIN").await;
-        assert_eq!(answer(&client, READ).await, "0");
+        run(&holder, &format!("BEGIN; LOCK t; UPDATE t SET n = {n}; COMMIT")).await;
+        assert_eq!(answer(&client, READ).await, n.to_string());
         assert_eq!(answer(&client, "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE").await, "25001");
-        run(&admin, "ROLLBACK").await;
         run(&client, "ROLLBACK").await;
-        pair.cached_reads(0) > before
+        pair.cached_reads(0) > before + 20
     })
     .await;
 }

@@ -152,7 +152,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         if must_lock {
             let sure = if recipe.has_partitions { &[][..] } else { &recipe.relations };
             let query = (&question.definition[..], question.binding);
-            Box::pin(self.lock(&question.route, query, sure, recipe.lockable.as_deref())).await?;
+            Box::pin(self.lock(&question.route, query, sure)).await?;
         }
         if recipe.settings.iter().any(|name| self.setting(name).is_none()) {
             Box::pin(self.ask_settings(&recipe.settings)).await?;
