@@ -38,3 +38,5 @@ Any other subset needs `--no-balancing`.
 - A node without clients was judged by how long its peers' messages waited. When all three nodes were stopped in step, no message arrived during a stall, so the empty one seemed to have room and the others ended connections for it. The test with HAProxy found that.
   It now goes by how late its own timers are, at uneven intervals.
 - The error first left in one packet with the reply, to be found soonest. libpq then took it for a notice, and failed the next statement with no code. The benchmark's lean client would have taken it for the outcome of the statement before.
+- Any peer whose requests waited a third as long was taken to have room. But clients that wait for each reply meet mostly the start of a stall, so of two nodes that stalled alike, the empty one could seem three times as quick.
+  That failed one run of the test in 21. A peer whose own wait is long must now be ten times as quick.

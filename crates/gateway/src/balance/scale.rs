@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 
 /// Requests that wait this long on average miss any limit of a few milliseconds at their 99th percentile.
 const LONG_WAIT: Duration = Duration::from_millis(3);
-/// A peer has room if its requests wait so many times less,
-const FAR_QUICKER: u32 = 3;
-/// and it has this share of its cores to spare.
+/// A peer has room if its requests wait so many times less: the first if that is not long, or else the second.
+const FAR_QUICKER: [u32; 2] = [3, 10];
+/// It must also have this share of its cores to spare.
 const LEAST_IDLE: f32 = 0.1;
 /// Seconds in a row, so that a burst or one pause moves nobody.
 const CONVICTING: u32 = 3;
@@ -48,9 +48,8 @@ pub struct Load {
 
 impl Load {
     fn has_room_beside(&self, own: Duration) -> bool {
-        self.is_taking_clients
-            && self.idle >= LEAST_IDLE
-            && FAR_QUICKER * self.wait <= own.max(LONG_WAIT)
+        let times = FAR_QUICKER[usize::from(self.wait >= LONG_WAIT)];
+        self.is_taking_clients && self.idle >= LEAST_IDLE && times * self.wait <= own.max(LONG_WAIT)
     }
 }
 
@@ -235,7 +234,7 @@ mod tests {
     #[test]
     fn nobody_is_turned_away_unless_half_of_the_peers_have_room() {
         let full = [
-            Load { wait: 10 * MS, ..ROOMY },
+            Load { wait: 4 * MS, ..ROOMY },
             Load { idle: 0.05, ..ROOMY },
             Load { is_taking_clients: false, ..ROOMY },
             Load::default(),
