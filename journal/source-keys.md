@@ -4,3 +4,50 @@
 
 - A mirror followed the newest frame, and so lacked exactly the hot keys for a read that was an epoch or two behind. With epochs released on a schedule, that is nearly every read.
 - An [excerpt](excerpts.md) was kept only of a key that was fetched alone, and ended at its first change. So where a source was too large to mirror, every feed fetched all its authors again.
+- A large cluster met its first traffic without mirrors, and [took 40 s to recover](fourth-large-run.md).
+
+## Reading a mirror at an earlier epoch
+
+| | |
+| --- | --- |
+| Let the mirror lag, and take a frame only once it is released | *Reasoned:* readers move to an epoch at the moment of its release, and the mirror needs time to follow. So it would lack the hot keys at every release. |
+| Undo the frames' changes at each read | It is what remains as the fallback, and now never calls. It copies the key, and takes the timeline's lock. |
+| **Save a key's body before each change** | Chosen (`mirror/past.rs`). A frame's edits come in order of hash, so each epoch is two vectors that are only appended to, and are dropped whole. |
+
+*Wrong guess:* that the node's table of touches was a cheap enough test of whether to look there. It was 3.0% of the rig's samples and 2.7% on forty servers, more than any other function of ours, since each test misses the processor's cache.
+So a mirror now asks a table of 16 KiB of its own first. Other callers share in that 3%.
+
+## Excerpts
+
+An excerpt is now a *stretch* of a key between two places, with its last few versions. It takes the changes that ride in frames, until 16 have gone unread. Every key of a batch is kept.
+A feed first asks for a few of each author's posts and then for more of some, so a stretch that continues another is joined to it. A merge no longer wants a run's next entry if the run ends beyond the last that ranks.
+
+A page can *hold* an excerpt, and then pays for it. One that is held is never evicted, and is looked up again in the background if it ends or runs short. That is how a page answers with its shard gone.
+
+**A bug.** An excerpt that had ended was not replaced if another, which started earlier, covered it. It then hid that one from every read, and if it had been held its renewal queued itself again without end.
+Two of the simulator's seeds hung on it once pages took holds. The random test of loans had not, since every answer was right.
+
+**The budget.** Mirrors come first. Excerpts get half of what those leave, or all of it on a node without replicas, and a sixteenth of the whole in any case. Before, they got only that sixteenth once mirrors had half.
+
+## What was not merged
+
+- **One structure for both,** in which a block has either all the keys of its hashes or only those in use. *Reasoned:* a count would take some 20 bytes where its excerpt takes about 140. But blocks cannot hold a page of comments or a later page of anything,
+  and every fetch would take the lock that all of a source's readers share. So the two share a budget, a format for a key's entries, the code that changes those, and one way to be lent.
+- **Pods stay.** A model of one node at 100,000 reads a second, which keeps only the keys in use, says why:
+
+  | kept for | scale 0.1: MB, and reads that call | scale 1 |
+  | --- | --- | --- |
+  | 1 s | 130, 18.5% | 186, 21.6% |
+  | 10 s | 490, 10.3% | 968, 13.8% |
+  | 60 s | 1,028, 5.7% | 2,934, 9.1% |
+
+  Ten times the site takes two or three times the memory, where whole mirrors take ten. But commenters' names are spread evenly, so a cold page lacks dozens of keys. The model has one call for those, and that takes a few nodes that have them all. From the shards it is a dozen.
+  Excerpts now stand in front of the pod.
+- **A dense mirror.** On forty servers checksums were 1.2% of the samples, and waiting for blocks to come from memory 1.6%. A dense one would save the first, for about twice the memory.
+
+## Warming
+
+Sources that the plans probe were meant to be mirrored before any traffic. But the price of seeding counted against them, and so none over about 200 MB ever was, nor any with over 5,500 changes a second. Seeding is now free for them, and ten times the changes are allowed.
+The next run on forty servers had no cold start. Where a batch calls fewer than ten nodes, which is up to about thirty, mirrors still come only on demand.
+
+A seed is now a task of its own. It had been polled by its feeder, and so kept its place at the head of the budget's line while that was busy. That was found by reading, and has no test.

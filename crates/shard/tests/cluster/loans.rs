@@ -285,3 +285,36 @@ async fn fills_that_want_one_key_share_its_call_whatever_their_epochs() {
         assert_eq!(found, scan.expected(&Books::read(&node, scan.epoch).await.unwrap()));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_excerpt_that_has_ended_does_not_hide_one_that_covers_it() {
+    let mirrors = MirrorConfig { memory: 4 << 20, survey_every: NEVER, ..MirrorConfig::default() };
+    let (_cluster, bank, node) = open(0, mirrors).await;
+    let source = bank.source(&ranking(SourceKind::Index));
+    let look_up = async |range: &KeyRange| {
+        let ranges = std::slice::from_ref(range);
+        node.shards
+            .lookup_and_hold(&source, node.cluster.newest(), ranges)
+            .await
+            .unwrap()
+            .0
+            .remove(0)
+    };
+    let (whole, books) =
+        (whole_key(&[0]), Books::read(&node, node.cluster.newest()).await.unwrap());
+    let after = Some(books.recompute(&source.definition)[&whole.key][2].place.clone());
+    let later = KeyRange { after, limit: 3, ..whole.clone() };
+    look_up(&later).await;
+    // It changes the excerpt more often than one follows unread.
+    for at in 0..20 {
+        bank.commit(&node, vec![bank.deposit(3 * BRANCHES, if at % 2 == 0 { 1 } else { -1 })])
+            .await;
+    }
+    look_up(&whole).await;
+    let (ranges, epoch) = (vec![later.clone()], node.cluster.newest());
+    let scan = Scan { source: source.clone(), epoch, ranges, is_merged: false, count: 3 };
+    assert!(scan.haul(&node).is_complete());
+    look_up(&later).await;
+    // Time would stand still here if it were renewed again and again.
+    sleep(100 * MS).await;
+}

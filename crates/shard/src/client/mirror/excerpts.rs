@@ -67,16 +67,21 @@ impl Stripe {
             .filter(move |it| (it.hash, it.source) == (hash, source))
     }
 
-    /// The one that starts last, of those that have the first entries of what is sought.
+    /// Of those that have the first entries of what is sought, the one that starts last. One that is current goes first.
     #[inline]
-    fn find(&mut self, source: SourceId, sought: &Sought) -> Option<&mut Excerpt> {
+    fn find(
+        &mut self,
+        (source, doubt): (SourceId, Epoch),
+        sought: &Sought,
+    ) -> Option<&mut Excerpt> {
         let suits = |it: &&mut Excerpt| {
             let parts = it.parts();
             parts.key == sought.key && parts.starts(sought.after)
         };
-        self.of(source, sought.hash)
-            .filter(suits)
-            .max_by(|a, b| a.parts().after.cmp(&b.parts().after))
+        let order = |a: &&mut Excerpt, b: &&mut Excerpt| {
+            (a.is_current(doubt), a.parts().after).cmp(&(b.is_current(doubt), b.parts().after))
+        };
+        self.of(source, sought.hash).filter(suits).max_by(order)
     }
 
     /// The one that has to give way to a `new` one: that with the same start, or else the least used of too many.
@@ -187,7 +192,7 @@ impl Excerpts {
         let mut holds = haul.holds.take();
         let mut find = |sought: Sought| {
             let mut stripe = self.stripe(sought.hash).lock();
-            let excerpt = stripe.find(source, &sought)?;
+            let excerpt = stripe.find((source, hearing.doubt), &sought)?;
             excerpt.note_use();
             holds
                 .iter_mut()
@@ -212,7 +217,7 @@ impl Excerpts {
     ) -> Option<Recalled> {
         let (hearing, sought) = (self.hearing(cluster, source)?, Sought::of(source, range));
         let mut stripe = self.stripe(sought.hash).lock();
-        let excerpt = stripe.find(source, &sought)?;
+        let excerpt = stripe.find((source, hearing.doubt), &sought)?;
         excerpt.note_use();
         let (stretch, label) = excerpt.nearest(epoch, hearing);
         let (stretch, is_current) = (stretch.clone(), excerpt.is_current(hearing.doubt));
@@ -250,20 +255,31 @@ impl Excerpts {
             doubts.entry(source).or_default();
         }
         let hearing = self.hearing(cluster, source);
+        let doubt = hearing.map_or(Epoch(0), |it| it.doubt);
         let mut stripe = self.stripe(sought.hash).lock();
+        // One that has ended is replaced, and not joined to another, since it may be held.
+        let is_its_start =
+            |it: &Excerpt| (it.parts().key, it.parts().after) == (sought.key, sought.after);
+        let is_renewal =
+            stripe.of(source, sought.hash).any(|it| !it.is_current(doubt) && is_its_start(it));
         let known =
             stripe.of(source, sought.hash).filter_map(|it| exact(cluster, it, label, hearing?));
-        if let Some((stretch, wanted)) = join(known, (stretch, range.limit), self.largest(is_held))
+        let mut is_left_behind = false;
+        if let Some((stretch, wanted)) =
+            join(known.filter(|_| !is_renewal), (stretch, range.limit), self.largest(is_held))
         {
             let mut new = Excerpt::new((source, sought.hash), (label, stretch), wanted);
             self.catch_up(cluster, &mut new, definition);
-            self.insert(&mut stripe, new, hearing.map_or(Epoch(0), |it| it.doubt));
+            is_left_behind = !new.is_current(Epoch(0));
+            self.insert(&mut stripe, new, doubt);
         }
-        let kept = is_held.then(|| stripe.find(source, &sought))??;
-        if !kept.is_held() && !kept.is_current(Epoch(0)) {
+        let kept = stripe.find((source, doubt), &sought)?;
+        let hold = is_held.then(|| kept.hold(&self.held_bytes));
+        // That takes a frame after `label`, so renewals end when the changes do.
+        if is_left_behind && kept.is_held() && !kept.is_current(doubt) {
             self.renew(kept);
         }
-        Some(kept.hold(&self.held_bytes))
+        hold
     }
 
     fn largest(&self, is_held: bool) -> usize {
@@ -293,9 +309,6 @@ impl Excerpts {
         }
         if is_same {
             new.inherit(old);
-        }
-        if new.is_held() && !new.is_current(Epoch(0)) {
-            self.renew(&new);
         }
         self.resizing(old, |old| *old = new);
     }

@@ -49,6 +49,7 @@ impl Mirrors {
         let lent = haul.borrow(|&Sought { key, hash, .. }| {
             let label = copy.label.of(hash.shard_hash());
             let is_exact = label == epoch
+                || epoch < label && copy.past.is_unchanged(epoch, hash.shard_hash())
                 || cluster.is_untouched(source, hash, label.min(epoch), label.max(epoch));
             let earlier = match is_exact {
                 true => None,

@@ -13,6 +13,8 @@ use tributary_schema::varint::{put, take};
 
 /// Keys with the same first value have the same hash. A read looks through only so many of those.
 const MOST_SEARCHED: usize = 64;
+/// Few enough to stay in the processor's cache, where the node's table of touches does not.
+const STAMPS: usize = 2048;
 
 /// The keys that one epoch changed.
 #[derive(Default)]
@@ -27,6 +29,8 @@ pub struct Past {
     /// For each epoch after that, up to the last that changed anything.
     generations: VecDeque<Generation>,
     bytes: usize,
+    /// By hash, the last epoch that was saved. It is empty until one is.
+    stamps: Vec<Epoch>,
 }
 
 /// It does not go back far enough, or has too much to search.
@@ -34,7 +38,7 @@ pub struct Unknown;
 
 impl Past {
     pub fn new(since: Epoch) -> Self {
-        Self { since, generations: VecDeque::new(), bytes: 0 }
+        Self { since, generations: VecDeque::new(), bytes: 0, stamps: Vec::new() }
     }
 
     pub fn bytes(&self) -> usize {
@@ -54,6 +58,10 @@ impl Past {
         if at >= self.generations.len() {
             self.generations.resize_with(at + 1, Generation::default);
         }
+        self.stamps.resize(STAMPS, self.since);
+        // One step of the mirror may take several epochs, in any order between keys.
+        let stamp = &mut self.stamps[hash as usize % STAMPS];
+        *stamp = epoch.max(*stamp);
         let generation = &mut self.generations[at];
         debug_assert!(generation.index.last().is_none_or(|(last, _)| *last <= hash));
         self.bytes -= generation.size();
@@ -68,6 +76,13 @@ impl Past {
         let count = epoch.0.saturating_sub(self.since.0).min(self.generations.len() as u64);
         self.bytes -= self.generations.drain(..count as usize).map(|it| it.size()).sum::<usize>();
         self.since = self.since.max(epoch);
+    }
+
+    /// `true` proves that the mirror has made no change to a key since `epoch`.
+    #[inline]
+    pub fn is_unchanged(&self, epoch: Epoch, hash: u32) -> bool {
+        let stamp = self.stamps.get(hash as usize % STAMPS);
+        epoch >= self.since && stamp.is_none_or(|stamp| *stamp <= epoch)
     }
 
     /// A key's body at `epoch`, if it has changed since.
