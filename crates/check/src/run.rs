@@ -45,6 +45,9 @@ pub struct Options {
     /// Have the nodes repeat replies and fill parked results directly, as they do under load
     #[arg(long, conflicts_with = "hosts")]
     pub thrifty: bool,
+    /// Give even a few nodes the relays and the schedule of a large cluster
+    #[arg(long, conflicts_with = "hosts")]
+    pub relays: bool,
     /// Use TLS and passwords everywhere, and try to get past them
     #[arg(long, conflicts_with = "hosts")]
     pub secure: bool,
@@ -68,7 +71,7 @@ pub struct Options {
     pub joins: bool,
     /// Add clients that each make one narrow kind of request: those that are named, or else all
     #[arg(long, value_enum, value_delimiter = ',', num_args = 0..=1, conflicts_with = "follow")]
-    #[arg(default_missing_values = ["migrate", "truncate", "rename", "search", "sum", "constrain"])]
+    #[arg(default_missing_values = ["migrate", "truncate", "rename", "search", "sum", "constrain", "large"])]
     pub traps: Vec<Trap>,
     /// Add clients that race to write parents and children, under every kind of foreign key
     #[arg(long)]
@@ -160,6 +163,7 @@ async fn on_processes(options: &Options, dir: PathBuf, recorder: &Arc<Recorder>)
         shards: options.shards,
         cache_memory: options.cache_memory.clone(),
         thrifty: options.thrifty,
+        has_relays: options.relays,
         follows: options.follow,
         keeps_results: options.kept,
         proxied: kinds.contains(&Kind::Delay),

@@ -47,6 +47,7 @@ pub struct Config {
     pub shards: Option<usize>,
     pub cache_memory: String,
     pub thrifty: bool,
+    pub has_relays: bool,
     /// Whether peers reach each other through proxies, which can delay them.
     pub proxied: bool,
     /// Where a secure cluster's certificates are, or are to be made.
@@ -318,6 +319,7 @@ impl Cluster {
         command.args(["--threads", "2", "--cache-memory", &self.config.cache_memory]);
         command.args(self.nodes[&number].is_cache.then_some("--role=cache"));
         command.args(self.config.thrifty.then_some("--thrift=always"));
+        command.args(self.config.has_relays.then_some("--flat-nodes=2"));
         command.args(["--max-staleness", "1h"]);
         command.args(self.accepts_loss.then_some("--accept-data-loss"));
         command.env("LD_PRELOAD", &self.shim).env("CHECK_KNOBS", &self.nodes[&number].knobs.path);

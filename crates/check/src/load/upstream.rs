@@ -10,6 +10,7 @@ use tokio::time::{sleep, timeout};
 use super::session::{Session, Settings};
 use super::{Client, Connection, Load, Target, explain};
 use crate::history::{Event, Recorder, Reply, Route, SECOND};
+use crate::model::traps::create_bulk;
 use crate::model::{LOCKED_COUNTER, LOCKED_HALVES, Query, Shape};
 
 const BULK: Query = Query { shape: Shape::Bulk, key: None };
@@ -42,16 +43,15 @@ impl Upstream {
     pub(super) async fn prepare(&self, connection: &Connection, recorder: &Recorder) -> Result<()> {
         let bulk_rows = self.bulk_rows;
         recorder.record(Event::Follows { bulk_rows });
-        connection.text("CREATE TABLE bulk (id bigint PRIMARY KEY, n bigint NOT NULL)").await?;
-        connection
-            .text(&format!("INSERT INTO bulk SELECT generate_series(1, {bulk_rows}), 0"))
-            .await?;
+        for sql in create_bulk(bulk_rows) {
+            connection.text(&sql).await?;
+        }
         connection
             .text("CREATE TABLE locked_halves (id bigint PRIMARY KEY, n bigint NOT NULL)")
             .await?;
         connection.text("INSERT INTO locked_halves VALUES (0, 0), (1, 0)").await?;
-        connection.text(&format!("CREATE CACHE locked_halves_cache AS {LOCKED_HALVES}")).await?;
-        connection.text(&Shape::Bulk.create_cache()).await.map(drop)
+        let cache = format!("CREATE CACHE locked_halves_cache AS {LOCKED_HALVES}");
+        connection.text(&cache).await.map(drop)
     }
 }
 

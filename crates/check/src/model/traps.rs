@@ -6,7 +6,7 @@
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 
-use super::{Shape, series};
+use super::{BULK_COUNTER, Shape, series};
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 pub enum Trap {
@@ -22,6 +22,8 @@ pub enum Trap {
     Sum,
     /// Constraints that are added outside a transaction, with the faults aimed at them
     Constrain,
+    /// Writes of so many rows that they are made in rounds, and a cached sum of those rows
+    Large,
 }
 
 /// A table that only ever gains rows, one at a time.
@@ -87,6 +89,9 @@ pub const BADGES: i64 = 8000;
 pub const FORBIDDEN_BADGES: i64 = 1000;
 pub const BADGE_INDEX: &str = "badge_codes_";
 
+/// Three nodes make a write of more than 4,096 rows in rounds. Each row's value is the bulk counter.
+pub const LARGE_ROWS: i64 = 4500;
+
 impl Trap {
     pub fn schema(self, debtors: i64) -> Vec<String> {
         match self {
@@ -118,8 +123,20 @@ impl Trap {
                 "CREATE TABLE badges (id bigint PRIMARY KEY, code bigint, uses bigint)".into(),
                 format!("INSERT INTO badges SELECT -1 - i, -1 - i, 0 {}", series(BADGES)),
             ],
+            Self::Large => {
+                let counter = format!("INSERT INTO counters VALUES ({BULK_COUNTER}, 0)");
+                [counter].into_iter().chain(create_bulk(LARGE_ROWS)).collect()
+            }
         }
     }
+}
+
+pub fn create_bulk(rows: i64) -> [String; 3] {
+    [
+        "CREATE TABLE bulk (id bigint PRIMARY KEY, n bigint NOT NULL)".into(),
+        format!("INSERT INTO bulk SELECT i, 0 {}", series(rows)),
+        Shape::Bulk.create_cache(),
+    ]
 }
 
 pub fn create_letters(name: &str) -> String {

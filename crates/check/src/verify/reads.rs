@@ -10,7 +10,7 @@ use super::pools::Pool;
 use super::writes::{Line, Version, Writes, counted};
 use crate::history::{Call, Micros, Reply, Request, Route, SECOND, Span, seconds};
 use crate::model::archive::{FIRST_SCROLLS, MIGRATION_COUNTER, PEGS, SWEEP_COUNTER, heap_rows};
-use crate::model::traps::{RENAME_COUNTER, TEAMS, WARES_PER_CART, owed};
+use crate::model::traps::{LARGE_ROWS, RENAME_COUNTER, TEAMS, WARES_PER_CART, owed};
 use crate::model::{
     ACCOUNTS, BULK_COUNTER, OPENING_BALANCE, PAGE_BYTES, Query, Row, Shape, WORLDS,
 };
@@ -203,8 +203,9 @@ impl Judge<'_> {
                 vec![self.exact(call, Line::Counter(key.unwrap_or(0)), value, session)?]
             }
             (Shape::Bulk, _) => {
-                let version = match (rows.concat().as_slice(), self.history.bulk_rows) {
-                    (&[count, sum], Some(all)) if count == all && sum % all == 0 => sum / all,
+                let all = self.history.bulk_rows.unwrap_or(LARGE_ROWS);
+                let version = match rows.concat()[..] {
+                    [count, sum] if count == all && sum % all == 0 => sum / all,
                     _ => return Err(wrong("only some of its rows have been incremented")),
                 };
                 vec![self.exact(call, Line::Counter(BULK_COUNTER), version as Version, session)?]

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::History;
 use super::writes::counted;
 use crate::history::{Call, Micros, Reply, Request, SECOND};
-use crate::model::Shape;
 use crate::model::traps::{Bag, RENAME_COUNTER};
+use crate::model::{BULK_COUNTER, Shape};
 use crate::report::{Promise, Report};
 
 /// How much good health it may take to undo a statement that was cut short.
@@ -154,6 +154,9 @@ fn count_effort(history: &History, report: &mut Report) {
             Request::Post { bag, .. } => bag.table().into(),
             Request::Rework(bag) => format!("reworks of {}", bag.table()),
             Request::Increment { counter: RENAME_COUNTER } => "renames".into(),
+            Request::Increment { counter: BULK_COUNTER } if history.bulk_rows.is_none() => {
+                "large writes".into()
+            }
             Request::Read { query, .. } if query.shape == Shape::Cart => "carts".into(),
             Request::Read { query, .. } if query.shape == Shape::Owed => "sums".into(),
             Request::Pay { .. } => "payments".into(),

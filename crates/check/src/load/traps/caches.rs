@@ -1,4 +1,4 @@
-//! Cached reads across renames, and crowds of cached sums that are filled while their rows change.
+//! Cached reads across renames and large writes, and crowds of cached sums that are filled while their rows change.
 
 use rand::Rng;
 
@@ -6,8 +6,8 @@ use super::Untried;
 use crate::history::{Reply, Request, Route};
 use crate::load::Client;
 use crate::load::session::{Session, Settings};
-use crate::model::Shape;
 use crate::model::traps::{CARTS, RENAME_COUNTER, TIP, trade_names};
+use crate::model::{BULK_COUNTER, Shape};
 
 /// How many reads are sent at once.
 const TOGETHER: usize = 25;
@@ -25,6 +25,16 @@ pub async fn renamer(mut client: Client, mut untried: Untried) {
             session.read(Shape::Cart.of(0), Route::Cached).await;
         }
         client.rest(150).await;
+    }
+}
+
+pub async fn bulk_writer(mut client: Client, mut untried: Untried) {
+    while client.load.is_running() {
+        let Some(mut session) = client.connect(None, Settings::default()).await else { continue };
+        let rewrite = |mark| vec![format!("UPDATE bulk SET n = {mark}")];
+        let reply = session.mark(BULK_COUNTER, rewrite, true).await;
+        untried.take_if(|_| reply.succeeded());
+        client.rest(1000).await;
     }
 }
 

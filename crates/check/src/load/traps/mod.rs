@@ -15,7 +15,7 @@ use anyhow::{Context, Result};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::{Client, Load};
+use super::{Client, Load, upstream};
 use crate::history::Route;
 use crate::model::traps::{Bag, CARTS, TEAMS, Trap};
 use crate::model::{Query, Shape};
@@ -65,6 +65,12 @@ impl Load {
                     tasks.spawn(constraints::mason(client(), untried()));
                     tasks.spawn(constraints::upserter(client()));
                 }
+                Trap::Large => {
+                    tasks.spawn(caches::bulk_writer(client(), untried()));
+                    for _ in 0..nodes {
+                        tasks.spawn(upstream::bulk_reader(client()));
+                    }
+                }
             }
         }
     }
@@ -90,6 +96,7 @@ impl Load {
             Trap::Truncate => whole(Bag::Postings),
             Trap::Rename => vec![Shape::Cart.of(0)],
             Trap::Sum => vec![Shape::Owed.of(0)],
+            Trap::Large => vec![Query { shape: Shape::Bulk, key: None }],
             Trap::Search | Trap::Constrain => Vec::new(),
         };
         self.extras.traps.iter().flat_map(queries).collect()
