@@ -75,7 +75,7 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 - [Keeping PostgreSQL's own replies](kept-results.md)
 - [Copying its tables without making the app wait](copying.md), and [where its releases differ](releases.md)
 - [Security](security.md), [operations](operations.md), [backup](backup.md), [a way out and a way up](export.md), [the dashboard](dashboard.md)
-- [Seeing and stopping what runs](onlookers.md)
+- [Seeing and stopping what runs](onlookers.md), and [a log of changes that leaves the cluster](archive.md)
 
 **Checking it**
 

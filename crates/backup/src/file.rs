@@ -1,14 +1,13 @@
 //! The format of a backup.
 //!
 //! ```text
-//! MAGIC  format  Manifest  Rows*  End      each record: [length u32][checksum u128][postcard]
+//! MAGIC  format  Manifest  Rows*  End      each one of the [`crate::records`]
 //! ```
 //!
-//! A checksum is seeded by the one before it, so a record that is lost, repeated or moved is found
-//! as surely as one that is changed. Invariant: no record is decoded before its checksum is right.
+//! Invariant: a reader that reaches the end has found every row to fit the definitions.
 
 use std::collections::BTreeSet;
-use std::io::{ErrorKind, Read, Write};
+use std::io::{Read, Write};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -16,10 +15,10 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tributary_schema::{TableId, Tagged};
-use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use crate::format::Definitions;
 use crate::format::earlier::{Contents, first};
+use crate::records::{Chain, Records};
 
 const MAGIC: &[u8; 17] = b"tributary backup\n";
 /// See [`crate::format`]. The first format went by the version of the program that wrote it.
@@ -86,8 +85,7 @@ enum Record {
 }
 
 pub struct Writer<W> {
-    out: W,
-    checksum: u128,
+    chain: Chain<W>,
     counted: BTreeSet<TableId>,
     pub totals: Totals,
 }
@@ -96,68 +94,25 @@ impl<W: Write> Writer<W> {
     pub fn start(mut out: W, manifest: &Manifest) -> Result<Self> {
         out.write_all(MAGIC)?;
         let counted = manifest.definitions.visible_tables();
-        let mut writer = Writer { out, checksum: 0, counted, totals: Totals::default() };
-        writer.write(&FORMAT)?;
-        writer.write(&Tagged(manifest))?;
+        let mut writer = Writer { chain: Chain::new(out), counted, totals: Totals::default() };
+        writer.chain.write(&FORMAT)?;
+        writer.chain.write(&Tagged(manifest))?;
         Ok(writer)
     }
 
     pub fn add(&mut self, rows: Rows) -> Result<()> {
         self.totals.add(&rows, &self.counted);
-        self.write(&Record::Rows(rows))
+        self.chain.write(&Record::Rows(rows))
     }
 
     pub fn finish(mut self) -> Result<Totals> {
-        self.write(&Record::End(self.totals))?;
-        self.out.flush()?;
+        self.chain.write(&Record::End(self.totals))?;
+        self.chain.out.flush()?;
         Ok(self.totals)
     }
-
-    fn write(&mut self, record: &impl Serialize) -> Result<()> {
-        let body = postcard::to_stdvec(record)?;
-        self.checksum = xxh3_128_with_seed(&body, self.checksum as u64);
-        self.out.write_all(&u32::try_from(body.len())?.to_be_bytes())?;
-        self.out.write_all(&self.checksum.to_be_bytes())?;
-        Ok(self.out.write_all(&body)?)
-    }
-}
-
-struct Records<R> {
-    input: R,
-    offset: u64,
-    checksum: u128,
 }
 
 impl<R: Read> Records<R> {
-    fn array<const N: usize>(&mut self) -> Result<[u8; N]> {
-        let mut bytes = [0; N];
-        match self.input.read_exact(&mut bytes) {
-            Err(error) if error.kind() == ErrorKind::UnexpectedEof => bail!(self.cut_short()),
-            read => read?,
-        }
-        Ok(bytes)
-    }
-
-    fn cut_short(&self) -> String {
-        format!("the backup is cut short or damaged after byte {}", self.offset)
-    }
-
-    fn next<T: DeserializeOwned>(&mut self) -> Result<T> {
-        let length = u64::from(u32::from_be_bytes(self.array()?));
-        let (checksum, mut body) = (u128::from_be_bytes(self.array()?), Vec::new());
-        self.input.by_ref().take(length).read_to_end(&mut body)?;
-        ensure!(body.len() as u64 == length, self.cut_short());
-        ensure!(
-            checksum == xxh3_128_with_seed(&body, self.checksum as u64),
-            "the backup is damaged: the record at byte {} fails its checksum",
-            self.offset
-        );
-        self.checksum = checksum;
-        self.offset += (size_of::<u32>() + size_of::<u128>()) as u64 + length;
-        let record = postcard::take_from_bytes(&body).ok().filter(|(_, rest)| rest.is_empty());
-        Ok(record.context("the backup has a record that this version of Tributary cannot read")?.0)
-    }
-
     fn earlier<T: DeserializeOwned>(
         &mut self,
         convert: impl FnOnce(T) -> Result<Definitions>,
@@ -181,9 +136,7 @@ pub struct Reader<R> {
 
 impl<R: Read> Reader<R> {
     pub fn open(input: R) -> Result<Self> {
-        let mut records = Records { input, offset: 0, checksum: 0 };
-        ensure!(records.array()? == *MAGIC, "this is not a Tributary backup");
-        records.offset = MAGIC.len() as u64;
+        let mut records = Records::open(input, MAGIC)?.context("this is not a Tributary backup")?;
         let manifest: Manifest = match &*records.next::<String>()? {
             FORMAT => records.next::<Tagged<_>>()?.0,
             FOURTH_FORMAT | THIRD_FORMAT => {
@@ -310,11 +263,11 @@ mod tests {
         let manifest = manifest(|_, _| {});
         let mut bytes = Vec::new();
         let mut writer = Writer::start(&mut bytes, &manifest).unwrap();
-        let mut starts = [writer.out.len(); 3];
+        let mut starts = [writer.chain.out.len(); 3];
         for (at, row) in ["one", "two"].into_iter().enumerate() {
             let rows = vec![encode(&[Value::text(row)]).into()];
             writer.add(Rows { table: TableId(1), rows }).unwrap();
-            starts[at + 1] = writer.out.len();
+            starts[at + 1] = writer.chain.out.len();
         }
         writer.finish().unwrap();
         (bytes, starts)

@@ -30,6 +30,7 @@ struct Service {
 }
 
 pub fn serve(host: Host, cluster: Cluster, shards: Shards) {
+    crate::archive::serve(&host, &cluster, &shards);
     let service = Service { host, cluster, shards, seats: Semaphore::new(MAX_REQUESTS).into() };
     service.answer(|this, Survey| this.survey());
     service.answer(Service::install);

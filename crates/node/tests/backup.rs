@@ -1,5 +1,9 @@
 //! Backups, restores and `COPY … TO` on whole nodes in memory, in simulated time, while nodes crash.
 
+#[path = "backup/archives.rs"]
+mod archives;
+#[path = "backup/consumer.rs"]
+mod consumer;
 #[path = "backup/contents.rs"]
 mod contents;
 #[path = "backup/exports.rs"]

@@ -17,6 +17,7 @@ mod sizes;
 mod snapshot;
 #[cfg(feature = "testing")]
 pub mod testing;
+pub mod trail;
 
 pub use client::*;
 pub use locks::{LockName, Mode, Registration, Space, TenancyId, Want, has_drawn_keys};

@@ -436,6 +436,26 @@ pub enum Command {
     Prepare(Prepare),
     /// Enters, changes or ends tenancies.
     Register(Vec<(TenancyId, Option<Registration>)>),
+    /// Sets, moves or removes a reader's bookmark in the [trail](crate::trail).
+    Keep {
+        reader: u64,
+        keep: Keep,
+    },
+}
+
+/// What a reader wants kept of a shard's trail. It is dropped once more than `most_bytes` are.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Keep {
+    /// Ignored if it has a bookmark.
+    FromNow {
+        most_bytes: u64,
+    },
+    /// Ignored unless it has one.
+    After {
+        position: Position,
+        most_bytes: u64,
+    },
+    Nothing,
 }
 
 impl Command {

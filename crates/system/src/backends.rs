@@ -46,8 +46,8 @@ pub struct Backend {
     pub client: Option<std::net::SocketAddr>,
     pub state: State,
     pub query: String,
-    /// How many it has begun, which tells the present one from the next.
-    pub statements: u64,
+    /// Tells the present one from the next.
+    pub statement: u64,
     pub started: i64,
     pub transaction_started: Option<i64>,
     pub query_started: Option<i64>,

@@ -1,6 +1,7 @@
 //! The `tributary` command: real sockets, disks, threads and signals around a node.
 
 mod admin;
+mod archive;
 mod config;
 mod data_dir;
 mod follow;
@@ -65,7 +66,14 @@ enum Command {
     ///
     /// The file has the schema, sequences, caches' definitions, roles and every row.
     Backup(transfer::Backup),
-    /// Read a backup through, to see that it is whole
+    /// Keep backups and every change since in a directory, for as long as this runs
+    ///
+    /// `restore` can then stop at any moment, and `changes` can feed other systems. If it is stopped or
+    /// killed, run it again: the cluster keeps the changes meanwhile.
+    Archive(archive::Archive),
+    /// Print an archive's changes as Debezium's JSON, in whole transactions and in order
+    Changes(archive::Changes),
+    /// Read a backup or an archive through, to see that it is whole
     CheckBackup(transfer::Check),
     /// Load a backup into a new cluster of any size
     ///
@@ -124,6 +132,8 @@ fn run() -> anyhow::Result<()> {
         Command::Resume(resume) => block_on(resume.run()),
         Command::Split(split) => block_on(split.run()),
         Command::Backup(backup) => block_on(backup.run()),
+        Command::Archive(archive) => block_on(archive.run()),
+        Command::Changes(changes) => changes.run(),
         Command::CheckBackup(check) => check.run(),
         Command::Restore(restore) => block_on(restore.run()),
         Command::Import(import) => block_on(import.run()),

@@ -16,6 +16,7 @@ use tributary_import::{CutShort, Lane, Progress, Report};
 use tributary_security::Destination;
 
 use crate::admin::Peer;
+use crate::archive::{self, Stop};
 use crate::size::Size;
 
 #[derive(clap::Args)]
@@ -63,6 +64,9 @@ pub struct Check {
 
 impl Check {
     pub fn run(self) -> Result<()> {
+        if self.file.is_dir() {
+            return archive::check(&self.file);
+        }
         let (manifest, totals) = tributary_backup::check(BufReader::new(open(&self.file)?))?;
         manifest.omissions().iter().for_each(|omission| eprintln!("{omission}"));
         println!("{} is whole: {}", self.file.display(), describe(&manifest, totals));
@@ -74,8 +78,10 @@ impl Check {
 pub struct Restore {
     #[command(flatten)]
     at: Peer,
-    /// What `tributary backup` wrote. A pipe is first copied to a file in TMPDIR
+    /// What `tributary backup` or `tributary archive` wrote. An archive or a pipe is first copied to a file in TMPDIR
     file: PathBuf,
+    #[command(flatten)]
+    stop: Stop,
 }
 
 impl Restore {
@@ -89,7 +95,13 @@ impl Restore {
                 false => ticker.show(|| format!("{} of {} rows", done.rows, all.rows)),
             }
         };
-        let file = open_for_rereading(&self.file)?;
+        let file = match self.file.is_dir() {
+            true => self.stop.backup_of(&self.file)?,
+            false if self.stop.is_given() => {
+                bail!("--until and --before need an archive's directory")
+            }
+            false => open_for_rereading(&self.file)?,
+        };
         let from_start = || (&file).rewind().map(|()| BufReader::new(&file));
         let restored = tributary_backup::restore(&host, &self.at.peer, from_start, progress);
         let (manifest, totals) = restored.await?;
@@ -209,7 +221,7 @@ fn print_report(report: &Report) {
 }
 
 /// Ends once the process has been told to stop so many times.
-fn interruptions(count: usize) -> Result<impl Future<Output = ()>> {
+pub fn interruptions(count: usize) -> Result<impl Future<Output = ()>> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     Ok(async move {

@@ -74,6 +74,17 @@ impl Definitions {
         )
     }
 
+    /// For restoring these definitions with the rows of a backup of `earlier` ones, and the changes since.
+    pub fn after(mut self, earlier: &Definitions, drawn: BTreeMap<u32, u64>) -> Self {
+        // The claims of a `UNIQUE` that was being added then are partly in neither.
+        let saved = BTreeSet::from_iter(earlier.table_ids());
+        let is_partial = |it: &Table| it.id <= earlier.last_id && !saved.contains(&TableId(it.id));
+        self.notes.are_claims_in_doubt |= self.tables.iter().any(|it| it.hidden && is_partial(it));
+        self.drawn = drawn;
+        self.drawn.retain(|id, _| self.sequences.iter().any(|it| it.id == *id));
+        self
+    }
+
     pub fn drawn(&self) -> BTreeMap<SequenceId, u64> {
         self.drawn.iter().map(|(id, count)| (SequenceId(*id), *count)).collect()
     }

@@ -11,6 +11,7 @@
 //! with the rest of the program, since only they say exactly what a definition means. The same rule holds for
 //! them, and the test that restores a backup of each format holds them to it.
 
+pub mod changes;
 mod convert;
 pub mod earlier;
 mod keys;

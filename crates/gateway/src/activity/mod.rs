@@ -1,6 +1,6 @@
 //! What each session is doing, kept where others can see it, for `pg_stat_activity`.
 //!
-//! A statement that goes the general way copies its text here. A hit only leaves the number of its [`Label`] and the
+//! A statement that goes the general way copies its text here. A cached read only leaves the number of its [`Label`] and the
 //! time, beside what its connection reads for every request anyway. [`peers`] asks all nodes, and stops sessions.
 //!
 //! Invariant: only a session's own task changes its activity, and a hit takes no lock for that.
@@ -21,6 +21,9 @@ pub use self::label::Label;
 
 /// As in PostgreSQL, no more of a statement's text is shown.
 const SHOWN_BYTES: usize = 1023;
+
+/// Set beside the label of a read that is under way.
+const WAITING: u64 = 1 << 63;
 
 fn shortened(text: &str) -> &str {
     &text[..text.floor_char_boundary(SHOWN_BYTES)]
@@ -104,6 +107,16 @@ impl Activity {
         self.hit_at.store(self.micros(now), Relaxed);
     }
 
+    /// For a cached read that has to wait. It is active until it is [answered](Self::note_answer), or fails.
+    pub fn note_wait(&self, label: &Label, now: Instant) {
+        self.note_hit(label, now);
+        self.hit.store(label.number() | WAITING, Relaxed);
+    }
+
+    pub fn note_answer(&self) {
+        self.hit.store(self.hit.load(Relaxed) & !WAITING, Relaxed);
+    }
+
     /// For any other statement. The session is active until its request [ends](Self::end).
     pub fn begin(&self, text: &str) {
         let (now, mut details) = (self.micros(Instant::now()), self.rest.details.lock());
@@ -134,11 +147,16 @@ impl Activity {
         (details.state, details.state_changed) = (state, now);
     }
 
-    /// Whether it is the session that was listed with that start, and has begun so many statements, if they are given.
-    fn is(&self, started: i64, statements: Option<u64>) -> bool {
+    /// It grows with every statement.
+    fn statement(&self, details: &Details) -> u64 {
+        details.statements + self.hit_at.load(Relaxed)
+    }
+
+    /// Whether it is the session that was listed with that start, and is at that statement, if one is given.
+    fn is(&self, started: i64, statement: Option<u64>) -> bool {
         let details = self.rest.details.lock();
         details.identity.as_ref().is_some_and(|it| it.started == started)
-            && statements.is_none_or(|it| it == details.statements)
+            && statement.is_none_or(|it| it == self.statement(&details))
     }
 
     /// Without its client and its locks.
@@ -146,7 +164,8 @@ impl Activity {
         let details = self.rest.details.lock();
         let Identity { pid, user, started } = details.identity.as_ref()?;
         let time = |micros: u64| started + micros as i64;
-        let (query, query_started) = match self.hit.load(Relaxed) {
+        let hit = self.hit.load(Relaxed);
+        let (query, query_started) = match hit & !WAITING {
             0 => (without_password(&details.query), details.query_started),
             label => (Label::text(label), Some(self.hit_at.load(Relaxed))),
         };
@@ -155,9 +174,9 @@ impl Activity {
             user: user.clone(),
             application: details.application.clone(),
             client: None,
-            state: details.state,
+            state: if hit & WAITING == 0 { details.state } else { State::Active },
             query,
-            statements: details.statements,
+            statement: self.statement(&details),
             started: *started,
             transaction_started: details.transaction_started.map(time),
             query_started: query_started.map(time),

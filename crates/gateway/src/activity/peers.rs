@@ -50,7 +50,7 @@ struct Target {
     signal: Signal,
     pid: u32,
     started: i64,
-    statements: u64,
+    statement: u64,
 }
 
 /// Gives out one node's pids.
@@ -111,9 +111,9 @@ async fn list(shared: &Shared, only: Option<u32>) -> Vec<Backend> {
 
 fn stop(connections: &Connections, target: &Target) {
     for (canceller, task) in connections.with_pid(Some(target.pid)) {
-        let is_meant = |statements| canceller.activity.is(target.started, statements);
+        let is_meant = |statement| canceller.activity.is(target.started, statement);
         match target.signal {
-            Signal::Cancel if is_meant(Some(target.statements)) => canceller.cancel(),
+            Signal::Cancel if is_meant(Some(target.statement)) => canceller.cancel(),
             Signal::Terminate if is_meant(None) => {
                 canceller.terminate();
                 task.wake();
@@ -171,9 +171,9 @@ impl Onlooker {
 
     pub async fn signal(&self, signals: Vec<(Signal, Backend)>) -> SqlResult<()> {
         let mut by_node = BTreeMap::<NodeId, Vec<Target>>::new();
-        for (signal, Backend { pid, started, statements, .. }) in signals {
+        for (signal, Backend { pid, started, statement, .. }) in signals {
             for node in self.nodes_of(Some(pid)) {
-                by_node.entry(node).or_default().push(Target { signal, pid, started, statements });
+                by_node.entry(node).or_default().push(Target { signal, pid, started, statement });
             }
         }
         // This session may be among those of its own node.

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::io::AsyncWrite;
+use tokio::time::Instant;
 use tributary_query::Isolation;
 use tributary_sql::{Control, Parsed, Statement};
 use tributary_value::{Meter, SqlError, SqlResult, SqlState, Value, meter, panics};
@@ -203,8 +204,10 @@ impl Protocol {
     /// Ends the reply to a request that had to wait.
     pub(super) async fn finish(&mut self, waiting: &Waiting) -> Result<(), Closed> {
         self.begin(BIND);
-        self.session.canceller().activity.begin(waiting.call().prepared.text());
-        match self.session.finish_read(waiting.call(), waiting.begun).await {
+        self.session.canceller().activity.note_wait(&waiting.call().prepared.label, Instant::now());
+        let read = self.session.finish_read(waiting.call(), waiting.begun).await;
+        self.session.canceller().activity.note_answer();
+        match read {
             Ok(tag) => self.session.out.complete(tag),
             Err(error) => Box::pin(self.fail(error)).await?,
         }

@@ -124,6 +124,7 @@ impl Shards {
         let lookups = Arc::new(Lookups::new(fetcher.clone(), mirrors, store.clone()));
         host.spawn(lookups.clone().renew_excerpts());
         Gatherer::start(lookups.clone());
+        crate::trail::serve(&host, cluster, service.clone());
         crate::sizes::serve(&host, service.clone(), store.clone());
         crate::snapshot::serve(host, cluster.clone(), service.clone());
         fleet.host_shards(service::Hosting { service, fetcher: fetcher.clone(), store, replicas });
@@ -139,6 +140,11 @@ impl Shards {
     /// has every shard needs none. It becomes true without any traffic, and then stays so.
     pub fn is_warm(&self) -> bool {
         self.0.lookups.mirrors.is_warm(&self.0.fetcher)
+    }
+
+    /// Whether any of this node's replicas leaves a [trail](crate::trail).
+    pub fn is_trailed(&self) -> bool {
+        self.0.fetcher.service.is_trailed()
     }
 
     /// Which peers are slow, for anyone who has a choice of them.

@@ -19,7 +19,7 @@ use super::reader::Shared;
 use super::status::{Progress, Stage};
 use super::transaction::Rehearsal;
 use super::undo::Undo;
-use super::{State, earlier, ops};
+use super::{State, earlier, ops, trail};
 use crate::{Applied, Command, Ingest, Op, Registration, Request, TenancyId, WriteResult};
 
 /// An index that would owe more spans than this stops ingesting until it has repaid some.
@@ -105,6 +105,7 @@ impl<'a> Applier<'a> {
                 self.register(changes);
                 Ok(())
             }
+            Command::Keep { reader, keep } => self.keep_trail(reader, keep),
             Command::Trim { log, votes } => {
                 self.trim_votes(votes);
                 self.trim_log(log)
@@ -161,6 +162,11 @@ impl<'a> Applier<'a> {
         self.record.untold.append(&mut missed.untold);
         self.record.loading |= writes.clone().any(|ops| ops.first().is_some_and(|op| op.loading));
         let edits = edits.finish();
+        if self.state.status.is_trailed {
+            let (wiped, catalog) =
+                (edits.wiped.iter().map(|it| it.table), &self.state.status.catalog);
+            self.extend_trail(trail::pieces(false, wiped, edits.changes(), catalog));
+        }
         // A write that leaves its row as it was is still one that earlier snapshots have missed. So
         // it needs a position of its own, which later ones have.
         let mut outcomes = writes.zip(results.iter().flatten().flatten());

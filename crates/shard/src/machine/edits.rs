@@ -275,6 +275,11 @@ impl<'a> Edits<'a> {
         self.wiped.iter().any(|wipe| wipe.range.contains(&range.start))
     }
 
+    /// Of every table and source, in no useful order.
+    pub fn all_changes(&self) -> impl Iterator<Item = (&[u8], Edit<'_>)> {
+        self.edits.changes(0..self.edits.len())
+    }
+
     pub fn wiped_tables(&self) -> Vec<TableId> {
         self.wiped.iter().map(|wipe| wipe.table).collect()
     }

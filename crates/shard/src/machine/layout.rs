@@ -72,6 +72,10 @@ pub(super) enum Private {
     Record(Position),
     /// Beside a pending prepare that locks only some tables: which.
     Scope(Position),
+    /// The bookmarks of the [trail](super::trail).
+    Trail,
+    /// One of its pieces, with the size of all before.
+    Piece(Position, u64),
 }
 
 /// It changes at a split, while readers are shut out.
@@ -124,6 +128,10 @@ impl Layout {
                 key(&[b"v", &time.0.to_be_bytes(), &id.0.to_be_bytes(), b"a"])
             }
             Private::Scope(position) => key(&[b"n", &position.0.to_be_bytes()]),
+            Private::Trail => key(&[b"z"]),
+            Private::Piece(position, offset) => {
+                key(&[b"y", &position.0.to_be_bytes(), &offset.to_be_bytes()])
+            }
             Private::Record(position) => key(&[b"r", &position.0.to_be_bytes()]),
         }
     }

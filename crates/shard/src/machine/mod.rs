@@ -41,6 +41,7 @@ mod run;
 mod shape;
 mod split;
 mod status;
+mod trail;
 mod transaction;
 mod transcript;
 mod undo;
@@ -78,6 +79,9 @@ use self::requests::Requests;
 pub(crate) use self::shape::Arena;
 use self::split::Halves;
 pub use self::status::{Division, Extent, Locks, Pending, Progress, Stage, Status};
+pub use self::trail::RowChange;
+use self::trail::Trail;
+pub(crate) use self::trail::{Piece, RowChanges, Spot, TrailPage};
 use self::transaction::Rehearsal;
 use crate::{Applied, Command};
 
@@ -106,6 +110,7 @@ struct State {
     patches: Patches,
     halves: Halves,
     rehearsal: Option<Rehearsal>,
+    trail: Trail,
     voters: Vec<Address>,
     /// The group that the last entry gave birth to.
     offspring: Option<GroupId>,
@@ -197,6 +202,8 @@ impl Machine for ShardMachine {
 
     fn stands_alone(command: &Command) -> bool {
         matches!(command, Command::Prepare(_) | Command::Split(_) | Command::Cede(_))
+            // A bookmark is between two entries.
+            || matches!(command, Command::Keep { .. })
     }
 
     fn haste(command: &Command) -> Haste {
@@ -281,7 +288,9 @@ impl State {
         layout.set(extent.last, extent.home);
         let (patches, sources) = Patches::load(store, layout)?;
         let unready = sources.iter().filter(|(_, it)| !matches!(it.stage, Stage::Ready { .. }));
+        let trail = Trail::load(store, layout)?;
         let status = Status {
+            is_trailed: trail.is_kept(),
             applied: Position(0),
             visible: header.visible,
             catalog: Arc::new(install::load(store, layout)?),
@@ -303,6 +312,7 @@ impl State {
             halves: Halves::new(&status, layout),
             status,
             patches,
+            trail,
             log_end: header.log_end,
             requests: Requests::load(store, layout, header.forgotten)?,
             ..Self::default()

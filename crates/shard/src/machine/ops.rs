@@ -67,7 +67,10 @@ fn run_admitted(
     for (at, op) in ops.iter().enumerate() {
         let table = &status.catalog.tables[&op.table];
         let reply = Reply::default();
-        let run = Run { op, catalog: &status.catalog, table, layout, naming, edits, reply };
+        // A reader of the trail is to hear of a `TRUNCATE` from every shard alike.
+        let must_wipe = status.is_trailed;
+        let run =
+            Run { op, must_wipe, catalog: &status.catalog, table, layout, naming, edits, reply };
         let failure = match run.finish() {
             Ok(reply) => {
                 replies.push(reply);
@@ -149,6 +152,7 @@ fn rivals<'a>(ops: &[Op], status: &'a Status) -> SmallVec<[(Position, &'a Pendin
 
 /// One op in progress.
 struct Run<'r, 'a> {
+    must_wipe: bool,
     op: &'r Op,
     catalog: &'r Catalog,
     table: &'r Table,
@@ -197,7 +201,11 @@ impl Run<'_, '_> {
                     self.replace(found, &new)
                 })
             }
-            Verb::Delete { .. } if self.op.is_truncation() && !self.is_small()? => self.wipe(),
+            Verb::Delete { .. }
+                if self.op.is_truncation() && (self.must_wipe || !self.is_small()?) =>
+            {
+                self.wipe()
+            }
             Verb::Delete { key, filter } => {
                 self.find(key, filter.as_ref())?.into_iter().for_each(|found| self.delete(found));
                 Ok(())

@@ -166,6 +166,7 @@ impl Applier<'_> {
             self.batch.put(upper.private(Private::Register), encode(&status.register));
         }
         self.batch.put(upper.private(Private::Extent), encode(&extent(upper, since, Vec::new())));
+        self.state.trail.bequeath(upper, since, self.batch);
         self.state.offspring = Some(split.child.group());
         self.record.birth = Some(Birth { split, voters: self.state.voters.clone() });
     }

@@ -44,6 +44,8 @@ pub struct Status {
     pub register: Arc<BTreeMap<TenancyId, Registration>>,
     /// The indexes that are being mended, which is seldom any.
     pub mending: Arc<BTreeMap<SourceId, Mending>>,
+    /// Whether the shard leaves a [trail](crate::trail).
+    pub is_trailed: bool,
 }
 
 /// What splits have left of a shard.

@@ -22,7 +22,7 @@ use super::lapse::{Following, Missed};
 use super::layout::{Private, corrupt, encode, space_of};
 use super::log::{PreparedRows, Record};
 use super::status::{Pending, Stage};
-use super::{State, ops};
+use super::{State, ops, trail};
 use crate::{Applied, Command, Failure, Locks, Prepare, WriteResult};
 
 /// Further prepares are refused.
@@ -40,10 +40,16 @@ pub(super) struct Rehearsal {
 impl Rehearsal {
     /// Whether a command leaves alone all that a prepare reads. Outcomes see to this themselves.
     pub fn outlasts(command: &Command) -> bool {
-        use Command::{Ingest, Prepare, Refuse, Register, Resolve, Trim};
+        use Command::{Ingest, Keep, Prepare, Refuse, Register, Resolve, Trim};
         matches!(
             command,
-            Prepare(_) | Refuse(_) | Resolve(_) | Ingest(_) | Register(_) | Trim { .. }
+            Prepare(_)
+                | Refuse(_)
+                | Resolve(_)
+                | Ingest(_)
+                | Register(_)
+                | Trim { .. }
+                | Keep { .. }
         )
     }
 }
@@ -73,6 +79,8 @@ impl Applier<'_> {
         }
 
         let (rows, wiped) = (edits.images(), edits.wiped_tables());
+        let pieces = || trail::pieces(true, wiped.clone(), edits.all_changes(), &status.catalog);
+        let pieces = status.is_trailed.then(pieces).unwrap_or_default();
         let mut following =
             Following::new(status, &mut edits, &mut self.effort, self.shared.naming);
         let changes = following.follow_all(derivers, layout, |it| !it.is_filling(), |_, _| true)?;
@@ -110,6 +118,7 @@ impl Applier<'_> {
             wiped,
             lapsed,
         });
+        self.extend_trail(pieces);
         Ok(self.vote(transaction, result))
     }
 
@@ -157,6 +166,7 @@ impl Applier<'_> {
         }
         self.record.resolved.push(transaction);
         self.state.status.visible = self.position;
+        self.trail_outcome(prepare, outcome != Outcome::Aborted);
         let rehearsal = self.state.rehearsal.take().filter(|it| it.prepare == prepare);
         if let Some(released) = released.filter(|_| outcome == Outcome::Aborted) {
             // So that the outcome can be told to a sequencer that has lost it. Aborts are the rarer.

@@ -124,6 +124,15 @@ impl Service {
         Some(self.replicas.load().get(&shard)?.reader.clone())
     }
 
+    pub fn group(&self, shard: ShardId) -> Option<Group<ShardMachine>> {
+        Some(self.replicas.load().get(&shard)?.group.clone())
+    }
+
+    /// Whether any of this node's replicas leaves a [trail](crate::trail).
+    pub fn is_trailed(&self) -> bool {
+        self.replicas.load().values().any(|it| it.reader.status().is_trailed)
+    }
+
     fn on_audit(&self, request: Audit, responder: Responder<Audit>) {
         let Some(replica) = self.replicas.load().get(&request.shard).cloned() else {
             return responder.reply(Err(None));

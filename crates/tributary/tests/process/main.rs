@@ -1,6 +1,7 @@
 //! Real processes, sockets and disks, seen from outside.
 
 mod abuse;
+mod archives;
 mod bench;
 mod budgets;
 mod cache_nodes;

@@ -1,0 +1,133 @@
+//! The recent epochs that a node remembers for archives, each with its time and its catalog.
+//!
+//! An archive can go from any epoch to any later one. So these are only in memory, and without them it merely takes
+//! a longer step. Frames would not do, since they last for seconds, and an archive may be away for hours.
+//!
+//! Invariant: a cut's time was read after its epoch had come.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tributary_epoch::{Cluster, Epoch, Membership, Moment, ShardId, State};
+use tributary_host::{Host, requests};
+use tributary_schema::{Catalog, SequenceId};
+use tributary_shard::Shards;
+
+use crate::messages::Reply;
+
+/// Between cuts, and so the finest step of a restore.
+pub const INTERVAL: Duration = Duration::from_millis(100);
+/// Between looks at whether any archive wants them.
+const IDLE_INTERVAL: Duration = Duration::from_secs(1);
+/// Past this, the older half is thinned out.
+const KEPT_BYTES: usize = 8 << 20;
+const MOST_IN_A_REPLY: usize = 64;
+
+requests! {
+    AskCuts("backup.cuts", Data) -> Reply<Cuts>;
+}
+
+/// Asks for those after an epoch, or else for the newest.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct AskCuts {
+    pub cluster: u64,
+    pub after: Option<Epoch>,
+    /// The version of the catalog that need not be sent.
+    pub catalog: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Cuts {
+    /// They all have one catalog.
+    pub cuts: Vec<NodeCut>,
+    pub catalog: Option<Arc<Catalog>>,
+    /// Whether the node has later ones.
+    pub has_more: bool,
+    /// Whether the node remembers back to the epoch that was asked about.
+    pub adjoins: bool,
+    /// The node's newest.
+    pub membership: Arc<Membership>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct NodeCut {
+    pub epoch: Epoch,
+    pub time: i64,
+    pub moments: Vec<(ShardId, Moment)>,
+    pub drawn: Arc<BTreeMap<SequenceId, u64>>,
+}
+
+#[derive(Default)]
+struct Memory(VecDeque<(NodeCut, Arc<Catalog>)>);
+
+impl Memory {
+    fn note(&mut self, host: &Host, cluster: &Cluster) {
+        if self.0.back().is_some_and(|(last, _)| last.epoch == cluster.newest()) {
+            return;
+        }
+        let State { epoch, shards, schema, drawn, .. } = cluster.state();
+        let time = host.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros();
+        let moments = shards.into_iter().map(|(shard, it)| {
+            (shard, Moment { epoch, position: it.position, committed: it.committed() })
+        });
+        let cut = NodeCut { epoch, time: time as i64, moments: moments.collect(), drawn };
+        let bytes = size_of::<NodeCut>() + size_of_val(&cut.moments[..]) + 16 * cut.drawn.len();
+        while self.0.pop_back_if(|(last, _)| last.epoch >= epoch).is_some() {}
+        self.0.push_back((cut, schema.catalog.clone()));
+        if self.0.len() * bytes > KEPT_BYTES {
+            let (older, mut nth) = (self.0.len() / 2, 0..);
+            self.0.retain(|_| nth.next().is_some_and(|nth| nth >= older || nth % 2 == 0));
+        }
+    }
+
+    fn answer(&self, ask: AskCuts, membership: Arc<Membership>) -> Cuts {
+        let first = match ask.after {
+            Some(after) => self.0.partition_point(|(it, _)| it.epoch <= after),
+            None => self.0.len() - 1,
+        };
+        let catalog = self.0.get(first).map(|(_, catalog)| catalog);
+        let is_alike =
+            |it: &&(_, Arc<Catalog>)| catalog.is_some_and(|first| first.version == it.1.version);
+        let cuts = self.0.range(first..).take(MOST_IN_A_REPLY).take_while(is_alike);
+        let cuts = Vec::from_iter(cuts.map(|(cut, _)| cut.clone()));
+        Cuts {
+            has_more: first + cuts.len() < self.0.len(),
+            adjoins: first > 0,
+            catalog: catalog.filter(|it| Some(it.version) != ask.catalog).cloned(),
+            cuts,
+            membership,
+        }
+    }
+}
+
+pub fn serve(host: &Host, cluster: &Cluster, shards: &Shards) {
+    let memory = Arc::new(Mutex::new(Memory::default()));
+    let (this, asked, remembered) = (host.clone(), cluster.clone(), memory.clone());
+    host.on_request(move |_, ask: AskCuts, responder| {
+        if ask.cluster != asked.id() {
+            return responder.reply(Err("it is of another cluster".into()));
+        } else if asked.is_cut_off() {
+            return responder.reply(Err("it cannot reach the sequencer".into()));
+        }
+        let mut memory = remembered.lock();
+        // Not otherwise, or an archive that keeps up would get a cut for each of its questions.
+        if ask.after.is_none() || memory.0.is_empty() {
+            memory.note(&this, &asked);
+        }
+        responder.reply(Ok(memory.answer(ask, Arc::clone(&asked.membership()))));
+    });
+    let (this, cluster, shards) = (host.clone(), cluster.clone(), shards.clone());
+    host.spawn(async move {
+        loop {
+            let is_wanted = shards.is_trailed();
+            match is_wanted {
+                true => memory.lock().note(&this, &cluster),
+                false => *memory.lock() = Memory::default(),
+            }
+            tokio::time::sleep(if is_wanted { INTERVAL } else { IDLE_INTERVAL }).await;
+        }
+    });
+}
