@@ -5,8 +5,8 @@
 //!
 //! Invariants: a group is given one new replica at a time, and a shard never fewer than it had, a node
 //! receives one at a time, and only so many groups move at once. Every move either replaces a lost
-//! or draining replica, adds a missing one, drops a spare voter of the sequencer, spreads a group over more zones or evens out the load,
-//! so planning comes to an end.
+//! or draining replica, adds a missing one, drops a spare voter of the sequencer, spreads a group over more zones, gives the sequencer
+//! better seats or evens out the load, so planning comes to an end.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -160,9 +160,8 @@ pub(crate) fn relieve_voter(
     let successor = |&from: &NodeId| {
         let suits = |node| !membership.is_slow(node) && !planner.shunned.contains(&node);
         let (crowding, _, to) = planner.best_of(suits, &it.replicas, Some(from))?;
-        let seats = Vec::from_iter(it.replicas.iter().map(|&it| if it == from { to } else { it }));
         let is_as_safe = crowding <= planner.crowding(&it.replicas, Some(from), planner.zone(from))
-            && need_keepers(&seats, membership) <= need_keepers(&it.replicas, membership);
+            && !planner.risks_keepers(&it.replicas, from, to);
         is_as_safe.then_some((from, to))
     };
     let (from, to) = it.replicas.iter().filter(|it| tired.contains(it)).find_map(successor)?;
@@ -380,6 +379,7 @@ impl<'a> Planner<'a> {
         self.even_out(group, it);
         if group == Group::Sequencer {
             self.seat_store(it);
+            self.improve_seats(it);
         }
         for node in it.replicas.iter().filter(|_| it.is_moving()) {
             let heaviest = self.unsettled.entry(*node).or_default();
@@ -433,6 +433,56 @@ impl<'a> Planner<'a> {
         if let Some((.., from, to)) = voters.filter_map(gain).max() {
             self.start_move(Group::Sequencer, it, Some(from), to);
         }
+    }
+
+    /// Moves a seat of the sequencer off a machine that has another, or among many stores to a node that is only a voter and so has
+    /// no other work. It is never at the price of a zone, or of [keepers that may be lacking](Self::risks_keepers).
+    fn improve_seats(&mut self, it: &mut Replication) {
+        if !self.may_move(Group::Sequencer, it) {
+            return;
+        }
+        let (membership, spares_stores) = (self.membership, !self.has_few_stores(&it.replicas));
+        let seated = Vec::from_iter(it.replicas.iter().filter_map(|id| membership.node(*id)));
+        let cost = |node: &Member, without: NodeId| {
+            let others = || seated.iter().filter(|it| it.id != without);
+            let in_zone = others().filter(|it| it.zone == node.zone).count();
+            let on_host = others().filter(|it| it.host() == node.host()).count();
+            (in_zone, on_host, spares_stores && node.role != NodeRole::Voter)
+        };
+        let suits = |id: &&NodeId| {
+            !it.replicas.contains(id) && !membership.is_slow(**id) && !self.shunned.contains(id)
+        };
+        let spare =
+            self.free.values().flatten().filter(suits).filter_map(|id| membership.node(*id));
+        let mut moves = Vec::new();
+        for to in spare {
+            for from in seated.iter().filter(|from| cost(to, from.id) < cost(from, from.id)) {
+                moves.push((cost(to, from.id), it.leader == Some(from.id), from.id, to.id));
+            }
+        }
+        moves.sort_unstable();
+        let is_as_safe =
+            |&(.., from, to): &(_, _, _, _)| !self.risks_keepers(&it.replicas, from, to);
+        if let Some((.., from, to)) = moves.into_iter().find(is_as_safe) {
+            self.start_move(Group::Sequencer, it, Some(from), to);
+        }
+    }
+
+    /// Whether keepers may not be had once a shard has lost its majority, so that stores are worth their `seats`.
+    fn has_few_stores(&self, seats: &[NodeId]) -> bool {
+        let stores = self
+            .membership
+            .nodes()
+            .filter(|it| it.role == NodeRole::Store && !self.is_leaving(it.id));
+        stores.count() <= seats.len().max(2 * self.membership.replication_factor())
+    }
+
+    /// Whether moving a seat would make the sequencer [need keepers](need_keepers), among few stores.
+    fn risks_keepers(&self, seats: &[NodeId], from: NodeId, to: NodeId) -> bool {
+        let moved = Vec::from_iter(seats.iter().map(|&it| if it == from { to } else { it }));
+        self.has_few_stores(seats)
+            && need_keepers(&moved, self.membership)
+            && !need_keepers(seats, self.membership)
     }
 
     fn choose_leader(&mut self, group: Group, it: &mut Replication) {

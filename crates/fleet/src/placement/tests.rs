@@ -332,6 +332,27 @@ fn nodes_that_give_a_shard_nowhere_to_go_do_not_split_it() {
 }
 
 #[test]
+fn the_sequencer_sits_on_separate_machines_and_on_voters_where_there_are_any() {
+    let on_host =
+        |id: u32| Member { address: format!("host{}:{id}", (id - 1) / 8).into(), ..member(id, 1) };
+    let (members, mut membership) = (Vec::from_iter((1..=48).map(on_host)), Membership::default());
+    let voters = first_voters(&members, 3).iter().map(|voter| voter.id).collect();
+    found(&members, voters, 48, 3).iter().for_each(|amendment| membership.amend(amendment));
+    let seats = |membership: &mut Membership| {
+        converge(membership, &BTreeSet::new());
+        let seated = membership.sequencer().replicas.iter().map(|id| membership.node(*id).unwrap());
+        let hosts = BTreeSet::from_iter(seated.clone().map(Member::host)).len();
+        (hosts, seated.filter(|it| it.role == NodeRole::Voter).count())
+    };
+    assert_eq!(seats(&mut membership), (5, 0));
+    // Two of them share a machine.
+    for id in [49, 50, 57, 65] {
+        membership.amend(&Amendment::Member(Member { role: NodeRole::Voter, ..on_host(id) }));
+    }
+    assert_eq!(seats(&mut membership), (5, 3));
+}
+
+#[test]
 fn heavy_shards_get_nodes_of_their_own() {
     let (mut membership, mut growth) = (founded(12, 1, 24), Growth::default());
     let heavy = [ShardId(1), ShardId(13)];
