@@ -1,8 +1,8 @@
 //! Whether this node is *late*, by one account of the time that it has lost, and by its peers' accounts. No I/O.
 //!
-//! Invariant: a node is found late only beside peers that have lately lost far less. So a machine that is busy for
-//! all of them makes none late, and at most a quarter are unsteady and late at once, or two. More may be on probation,
-//! and it is the sequencer that keeps them to a minority.
+//! Invariant: a node is found late only while its debt is over twice the median record. So a machine that is equally
+//! busy for all seldom makes one late. Records arrive late and sentences last, so any number can be late at once. It
+//! is the sequencer that lets only a minority stand aside.
 
 use std::time::Duration;
 
@@ -40,12 +40,11 @@ pub(crate) struct Record {
 }
 
 impl Record {
-    /// The standard of some nodes: the worst record, but for as many as may be late.
+    /// The standard of some nodes: the median, or the worse of the middle two.
     pub fn standard(records: impl Iterator<Item = Record>) -> Option<Record> {
         let (mut debts, mut waits): (Vec<_>, Vec<_>) =
             records.map(|it| (it.debt, it.waiting)).unzip();
-        let last = debts.len().checked_sub(1)?;
-        let rank = last - (debts.len() / 4).max(2.min(last / 2));
+        let rank = (!debts.is_empty()).then_some(debts.len() / 2)?;
         let [debt, waiting] = [&mut debts, &mut waits].map(|it| *it.select_nth_unstable(rank).1);
         Some(Record { debt, waiting })
     }
@@ -209,15 +208,18 @@ mod tests {
 
     #[test]
     fn stalls_that_all_have_by_chance_make_none_late() {
-        for one_in in [1, 2, 5, 10, 30] {
-            let late = trial(3, 6000, |tenth, node, judge, now| {
+        for (nodes, one_in) in [1, 2, 5, 10, 30].into_iter().flat_map(|it| [(3, it), (40, it)]) {
+            let late = trial(nodes, 6000, |tenth, node, judge, now| {
                 let dice = crate::mix(u64::from(tenth) << 8 | node as u64);
                 if dice.is_multiple_of(one_in) {
                     judge.note_stall(MS * ((dice >> 32) % 40) as u32, now);
                 }
             });
-            let tenths = late.iter().filter(|it| !it.is_empty()).count();
-            assert!(tenths < 150, "{tenths} tenths, with a stall in one of {one_in}");
+            let tenths = late.iter().map(Vec::len).sum::<usize>() / nodes;
+            assert!(
+                tenths < 50,
+                "{tenths} tenths for each of {nodes}, with a stall in one of {one_in}"
+            );
         }
     }
 
@@ -234,8 +236,8 @@ mod tests {
     }
 
     #[test]
-    fn no_more_than_a_quarter_stay_late_or_two() {
-        for (nodes, most) in [(1, 0), (2, 0), (3, 1), (4, 1), (5, 2), (12, 3), (40, 10)] {
+    fn only_a_minority_stay_late() {
+        for (nodes, most) in [(1, 0), (2, 0), (3, 1), (4, 1), (5, 2), (12, 5), (17, 8), (40, 19)] {
             for (stalling, late) in [(most, most), (most + 1, 0)] {
                 let verdicts = trial(nodes, 100, |_, node, judge, now| {
                     if node < stalling {

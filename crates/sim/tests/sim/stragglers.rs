@@ -200,3 +200,21 @@ async fn a_node_that_stood_aside_to_stop_is_not_slow_once_all_have_restarted() {
     sleep(5000 * MS).await;
     assert_eq!(fleet.membership().unwrap().slow_nodes().len(), 0);
 }
+
+/// That is over a quarter of them.
+#[tokio::test(start_paused = true)]
+async fn a_third_of_the_machines_get_a_quarter_of_their_cpu() {
+    let stage = stage().await;
+    let throttle = async |node: usize| {
+        sleep(7 * node as u32 * MS).await;
+        throttle_to_a_quarter(&stage.fleet, node).await;
+    };
+    let fleet = &stage.fleet;
+    let measure = async {
+        sleep(5000 * MS).await;
+        assert_eq!(fleet.membership().unwrap().slow_nodes().len(), NODES / 3);
+    };
+    let throttled = join_all((0..NODES / 3).map(|it| throttle(3 * it + 2)));
+    let all = futures::future::join(work(fleet, 2, 5), measure);
+    tokio::select! { biased; (record, ()) = all => assert_eq!(record.stale, 0), _ = throttled => {} }
+}
