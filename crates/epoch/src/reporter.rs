@@ -95,8 +95,11 @@ impl Reporter {
         self.line.changed().await;
     }
 
-    /// Whether the shard has not been sequenced for a couple of seconds, and should refuse writes.
+    /// Whether the shard should refuse writes, which could only time out in doubt: it has not been sequenced for a
+    /// couple of seconds, or epochs have long since stopped settling.
     pub fn is_stalled(&self) -> bool {
-        self.line.is_stalled(self.cut(), Instant::now()) || self.node.is_cut_off()
+        self.line.is_stalled(self.cut(), Instant::now())
+            || self.node.is_cut_off()
+            || self.node.is_held_up()
     }
 }

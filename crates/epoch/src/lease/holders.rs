@@ -23,7 +23,7 @@ use crate::relay::{CUT_OFF, HEARTBEAT, LONGEST_RESPITE};
 use crate::{Epoch, Membership, NodeId};
 
 /// The writes that waited are still answered within a statement's default timeout.
-const LONGEST_WAIT: Duration = Duration::from_secs(3);
+pub(crate) const LONGEST_WAIT: Duration = Duration::from_secs(3);
 const _: () = assert!(LONGEST_RESPITE.as_millis() < LONGEST_WAIT.as_millis());
 /// In the largest cluster, the children of a relay that has failed still have time to find another.
 const SHORTEST_WAIT: Duration = Duration::from_millis(350);

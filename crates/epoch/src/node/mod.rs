@@ -27,7 +27,8 @@ pub(crate) use self::frames::Gap;
 use self::shared::{Shared, Watermark};
 use crate::lease::Lease;
 use crate::lease::catalogs::Replaced;
-use crate::lease::holders::Holders;
+use crate::lease::holders::{self, Holders};
+use crate::lease::length::LONGEST as LONGEST_LEASE;
 use crate::line::Line;
 use crate::questions::Questions;
 use crate::relay::messages::{NodeSet, Parcel, Pulse, Up};
@@ -436,7 +437,8 @@ impl Node {
             let first = core.relay.done().next();
             if let Some(arrived) = self.timeline.read().arrival(first).filter(|_| first <= epoch) {
                 self.view_delay.observe(now - arrived);
-                self.late_views.add((first <= self.shown()).into());
+                let read = if core.relay.has_words() { self.floor() } else { self.shown() };
+                self.late_views.add((first <= read).into());
             }
             core.relay.report_done(epoch, now);
             if self.timeline.read().has_spared() {
@@ -478,6 +480,12 @@ impl Node {
     /// How long ago this node joined.
     pub fn age(&self) -> Duration {
         self.started.elapsed()
+    }
+
+    /// Whether an epoch has been here unreleased for longer than any node is waited for.
+    pub fn is_held_up(&self) -> bool {
+        let arrived = self.timeline.read().arrival(self.settled.get().next());
+        arrived.is_some_and(|it| it.elapsed() > holders::LONGEST_WAIT + LONGEST_LEASE)
     }
 
     pub fn is_cut_off(&self) -> bool {

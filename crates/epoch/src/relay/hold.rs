@@ -1,8 +1,9 @@
-//! The parcels that a relay keeps back, so that a tick's reports go up in one message and make one epoch.
+//! The parcels that a node keeps back, so that they share messages, and a tick's reports make one epoch.
 //!
-//! Leaders all propose at the tick, so their reports come in a burst. A relay learns how long after the
-//! tick that usually ends, and *closes* then. The root's closing is the cut. In a flat tree it closes sooner
-//! if it [hears](super::muster) that the reports are all in.
+//! Leaders all propose at the tick, so their reports come in a burst. The root of a flat tree learns how long after the
+//! tick that usually ends, and *closes* then, or sooner if it [hears](super::muster) that the reports are all in. That
+//! is the cut. A deep tree's root has [its own way](super::closing). Relays have no closing, since a report that
+//! missed both theirs and the root's would lose two periods.
 //!
 //! Invariant: no parcel is kept past the next tick's closing.
 
@@ -11,15 +12,15 @@ use std::time::Duration;
 use tokio::time::Instant;
 use tributary_host::Tick;
 
+use super::closing::Closing;
 use super::messages::{Hops, Parcel};
 
 /// This many parcels are sent on at once, however recently others were. A tick's reports are not counted.
 const MOST_LOOSE: usize = 256;
 /// A burst that ends late puts the closing back by one to two steps, each of this share of the period.
 const STEP: f64 = 1.0 / 8.0;
-/// One that ends in time brings it forward by this share of a step, so about as rarely is one late: where
-/// that costs a second closing, and where it costs writes a whole period.
-const RARELY: (f64, f64) = (1.0 / 16.0, 1.0 / 64.0);
+/// One that ends in time brings it forward by this share of a step, so about as rarely is one late.
+const RARELY: f64 = 1.0 / 16.0;
 /// The closing is this much after the usual end, so that reports which come together are not parted.
 const MARGIN: f64 = STEP / 8.0;
 /// However late reports come, the closing stays clear of the next tick.
@@ -57,6 +58,7 @@ pub(super) struct Hold {
     closed: Option<Instant>,
     /// When a report was last given a second closing.
     spared: Option<Instant>,
+    deep: Closing,
     /// When parcels last left.
     sent: Option<Instant>,
 }
@@ -72,26 +74,30 @@ impl Hold {
             burst: None,
             closed: None,
             spared: None,
+            deep: Closing::default(),
             sent: None,
         }
     }
 
-    /// Keeps a report until the closing. Those that miss it get a second one shortly, unless they `may_wait`
-    /// for the next tick's, or reports are coming at all times.
-    pub fn add_report(&mut self, report: (Hops, Parcel), tick: Tick, may_wait: bool, now: Instant) {
-        self.time_burst(tick, if may_wait { RARELY.1 } else { RARELY.0 }, now);
+    /// For the root: keeps a report until the closing.
+    pub fn add_report(&mut self, report: (Hops, Parcel), tick: Tick, is_deep: bool, now: Instant) {
+        let due = if is_deep { self.deep.add(tick, now) } else { self.flat_closing(tick, now) };
+        self.opened.get_or_insert(now);
+        self.reports.add(report, due);
+    }
+
+    /// Reports that miss it get a second one shortly, unless they are coming at all times.
+    fn flat_closing(&mut self, tick: Tick, now: Instant) -> Instant {
+        self.time_burst(tick, now);
         let closing = tick.last(now) + tick.period.mul_f64(self.usual_end + MARGIN);
-        let is_spared = !may_wait
-            && self.usual_end < LATEST_END
-            && self.spared.is_none_or(|spared| spared < tick.last(now));
+        let is_spared =
+            self.usual_end < LATEST_END && self.spared.is_none_or(|spared| spared < tick.last(now));
         let is_open = now <= closing && self.closed.is_none_or(|closed| closed < tick.last(now));
-        let due = self.reports.due.unwrap_or_else(|| match is_open {
+        self.reports.due.unwrap_or_else(|| match is_open {
             true => closing,
             false if is_spared => *self.spared.insert(now) + tick.period.mul_f64(STEP / 2.0),
             false => closing + tick.period,
-        });
-        self.opened.get_or_insert(now);
-        self.reports.add(report, due);
+        })
     }
 
     /// No more of this tick's reports are to come.
@@ -101,14 +107,14 @@ impl Hold {
         }
     }
 
-    fn time_burst(&mut self, tick: Tick, rarely: f64, now: Instant) {
+    fn time_burst(&mut self, tick: Tick, now: Instant) {
         let began = tick.last(now);
         if let Some((began, ended)) = self.burst.take_if(|(old, _)| *old + tick.period / 2 < began)
         {
             let end = (ended - began).div_duration_f64(tick.period);
             let change = match end - self.usual_end {
                 late if late > MARGIN => late.clamp(STEP, 2.0 * STEP),
-                early => early.max(-STEP * rarely),
+                early => early.max(-STEP * RARELY),
             };
             self.usual_end = LATEST_END.min(self.usual_end + change);
         }

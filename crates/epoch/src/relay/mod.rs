@@ -9,6 +9,7 @@
 //! Invariant: `pulse.settled` and `pulse.everywhere` never fall.
 
 mod children;
+mod closing;
 mod compressed;
 mod heavy;
 mod hold;
@@ -304,7 +305,7 @@ impl Relay {
         self.config.is_deep(&self.membership)
     }
 
-    /// For the root: whether it keeps a [schedule](crate::schedule), whose words then tell of each release.
+    /// Whether the root keeps a [schedule](crate::schedule), whose words then tell of each release.
     pub fn has_words(&self) -> bool {
         self.is_deep() && self.metronome.tick().is_some()
     }
@@ -381,7 +382,8 @@ impl Relay {
             }
             self.at = Reach::of(state);
             if self.leading {
-                self.metronome.conduct(self.tempo.period(self.period()), now);
+                let longest = self.tempo.longest(self.configured_period());
+                self.metronome.conduct(self.tempo.period(longest), now);
             }
         }
         if !Arc::ptr_eq(&self.membership, &state.membership) {
@@ -415,8 +417,7 @@ impl Relay {
     pub fn sample(&mut self, overrun: Duration, has_lease: bool, now: Instant) {
         let is_forgotten = self.membership.node(self.me).is_none();
         self.is_excused = (self.membership.is_slow(self.me) || is_forgotten) && !has_lease;
-        let usual = Duration::from_micros(self.pulse.lateness.into());
-        let is_behind = self.pace.sample(overrun, usual, now);
+        let is_behind = self.pace.sample(overrun, self.usual(), now);
         // Over a very large write, those that have results to keep are behind those that have none.
         if self.membership.live_nodes().len() >= FEWEST_TO_COMPARE && !self.is_busy() {
             self.outputs.extend(is_behind.then_some(Output::Behind));
@@ -467,7 +468,7 @@ impl Relay {
             self.children.drop_silent(self.longest_silence(), now);
             if self.leading {
                 self.metronome.heartbeat();
-                self.adjust_tempo(now);
+                self.tempo.review(&self.attendance(now), self.is_deep(), self.configured_period());
             }
             // A relay that is in touch speaks when its parent does. A busy root's last frame stands for its heartbeat.
             let has_spoken =
@@ -496,22 +497,8 @@ impl Relay {
             Strain::of(if self.membership.is_slow(self.me) { excused } else { traffic });
     }
 
-    /// Relays need the tick to merge reports. And nodes that are late have no time to spare, whatever
-    /// they think: they share their cores.
-    fn adjust_tempo(&mut self, now: Instant) {
-        let is_late = Duration::from_micros(self.pulse.lateness.into()) > pace::NOISE;
-        let strain = match self.is_deep() || is_late {
-            true => Strain::of(Traffic::default()),
-            false => self.attendance(now).strain,
-        };
-        self.tempo.adjust(strain, self.period());
-    }
-
-    /// The tick's longest. The lateness of a healthy machine does not stretch it.
-    fn period(&self) -> Duration {
-        let usual = Duration::from_micros(self.pulse.lateness.into());
-        let period = self.config.period(self.membership.live_nodes().len());
-        if usual > pace::NOISE { tick::stretch(period, usual) } else { period }
+    fn configured_period(&self) -> Duration {
+        self.config.period(self.membership.live_nodes().len())
     }
 
     /// Finds its place under a new root.
@@ -605,15 +592,11 @@ impl Relay {
                 return self.outputs.push(Output::Up(parent.clone(), Up::Heavy(hops, parcel)));
             }
         }
-        if let Parcel::Report(_, demand) = parcel {
-            if self.leading {
-                self.metronome.count(demand.writes);
-            }
+        if let (true, Parcel::Report(_, demand)) = (self.leading, &parcel) {
+            self.metronome.count(demand.writes);
             // In a flat tree an extra epoch costs less than making writes wait for the next tick.
             let is_deep = self.is_deep();
-            let gathers = self.leading || !self.children.is_empty();
             if let Some(tick) = self.metronome.tick()
-                && gathers
                 && (is_deep || !demand.is_contested)
             {
                 return self.hold.add_report((hops, parcel), tick, is_deep, now);
@@ -624,29 +607,41 @@ impl Relay {
         {
             return self.hold.add_passenger((hops, parcel), now + tick.period);
         }
-        let gap = if self.leading || hops == 0 { Duration::ZERO } else { self.period() / 4 };
+        let period = self
+            .cluster_tick()
+            .map_or(Duration::ZERO, |it| it.period)
+            .max(self.configured_period());
+        let gap = if self.leading || hops == 0 { Duration::ZERO } else { period / 4 };
         self.hold.add_loose((hops, parcel), gap, now);
     }
 
     /// See [`leeway`].
     pub fn leeway(&self) -> Duration {
-        let usual = Duration::from_micros(self.pulse.lateness.into());
-        leeway(self.membership.live_nodes().len(), usual)
+        leeway(self.membership.live_nodes().len(), self.usual())
     }
 
     fn longest_silence(&self) -> Duration {
         SILENCE + self.leeway()
     }
 
+    fn unscheduled_grace(&self) -> Duration {
+        pace::grace(&self.config, self.membership.live_nodes().len(), self.usual())
+    }
+
     fn grace(&self) -> Duration {
-        let usual = Duration::from_micros(self.pulse.lateness.into());
-        pace::grace(&self.config, self.membership.live_nodes().len(), usual)
+        let grace = self.unscheduled_grace();
+        if self.has_words() { pace::scheduled_grace(grace, self.usual()) } else { grace }
+    }
+
+    /// The nodes' usual lateness.
+    fn usual(&self) -> Duration {
+        Duration::from_micros(self.pulse.lateness.into())
     }
 
     fn patience(&self) -> Duration {
         pace::patience(
             &self.config,
-            self.grace(),
+            self.unscheduled_grace(),
             self.children.round_trip(),
             self.children.height(),
         )

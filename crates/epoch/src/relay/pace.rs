@@ -6,7 +6,7 @@
 //! | the node | what happens | its reads |
 //! | --- | --- | --- |
 //! | has an epoch, but its views are not done within the *grace* | it reports that epoch done, and starts its reads there | pass over the views |
-//! | [keeps being late](crate::slowness) | it stands aside, the sequencer calls it *slow*, and it gets no [lease](crate::lease) | first ask the voters what has settled |
+//! | [keeps being late](crate::slowness) | it stands aside, the sequencer calls it *slow*, and it gets no [lease](crate::lease) | go by [words](crate::schedule), or first ask the voters what has settled |
 //! | says nothing for a little longer than the grace | its parent reports the others without it, and the root waits until its lease has run out | the same, from then on |
 //!
 //! Over a very large write the views get a *respite* instead of the grace. If it settled without them, every
@@ -60,23 +60,31 @@ pub(super) fn is_large(frame: &Frame, schema: &Schema) -> bool {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Standard {
     nodes: u32,
-    /// Of the logarithms of microseconds, in sixteenths of a doubling.
-    sum: u32,
+    /// Of the logarithms of microseconds, in sixteenths of a doubling: of the lateness, and of the timers' part in it.
+    sums: [u32; 2],
 }
 
 impl Standard {
-    fn of(lateness: Duration) -> Standard {
-        let micros = lateness.as_micros().max(1) as f64;
-        Standard { nodes: 1, sum: (16.0 * micros.log2()) as u32 }
+    fn of(times: [Duration; 2]) -> Standard {
+        let sums = times.map(|it| (16.0 * (it.as_micros().max(1) as f64).log2()) as u32);
+        Standard { nodes: 1, sums }
     }
 
     pub fn merge(&mut self, other: Standard) {
         self.nodes = self.nodes.saturating_add(other.nodes);
-        self.sum = self.sum.saturating_add(other.sum);
+        self.sums = [0, 1].map(|at| self.sums[at].saturating_add(other.sums[at]));
     }
 
     pub fn usual(self) -> Duration {
-        let doublings = f64::from(self.sum) / 16.0 / f64::from(self.nodes.max(1));
+        self.mean(self.sums[0])
+    }
+
+    pub fn overrun(self) -> Duration {
+        self.mean(self.sums[1])
+    }
+
+    fn mean(self, sum: u32) -> Duration {
+        let doublings = f64::from(sum) / 16.0 / f64::from(self.nodes.max(1));
         Duration::from_micros(doublings.exp2() as u64).min(LONGEST_SAMPLE)
     }
 }
@@ -86,6 +94,12 @@ pub(super) fn grace(config: &Config, nodes: usize, usual: Duration) -> Duration 
     let longest = config.settle_deadline * 3 / 4;
     let least = longest * FEW_NODES as u32 / nodes.clamp(FEW_NODES, FEW_NODES * LEAST_SHARE) as u32;
     (SLACK * usual).clamp(least, longest)
+}
+
+/// The same under a [schedule](crate::schedule), where reads come to an epoch only a promise after it is reported done.
+/// The views have that time anyway, so while they are usually quick, writes do not wait for them at all.
+pub(super) fn scheduled_grace(grace: Duration, usual: Duration) -> Duration {
+    grace.min((SLACK * usual).saturating_sub(NOISE))
 }
 
 /// How much longer than usual a silence must be before it means that a node or a link has failed.
@@ -144,6 +158,7 @@ pub(super) struct Pace {
     /// How long the views took since the last sample, and over how many batches.
     took: (Duration, u32),
     lateness: Duration,
+    overrun: Duration,
 }
 
 impl Pace {
@@ -156,7 +171,7 @@ impl Pace {
     }
 
     pub fn standard(&self) -> Standard {
-        Standard::of(self.lateness)
+        Standard::of([self.lateness, self.overrun])
     }
 
     pub fn arrived(&mut self, epoch: Epoch, now: Instant) {
@@ -215,6 +230,7 @@ impl Pace {
         let views = total.checked_div(batches).or(waiting).unwrap_or_default();
         let sample = (overrun + views).min(LONGEST_SAMPLE);
         self.lateness = (self.lateness * (SMOOTHING - 1) + sample) / SMOOTHING;
+        self.overrun = (self.overrun * (SMOOTHING - 1) + overrun.min(LONGEST_SAMPLE)) / SMOOTHING;
         is_behind(sample, usual)
     }
 }

@@ -10,12 +10,17 @@
 //! So a cluster that mostly reads keeps its longest tick unless it is half idle, and one that mostly writes spends
 //! nearly all its spare time on answering sooner. journal/tempo.md has the measurements.
 //!
-//! Invariant: the period is never longer than the configured one, and is that while any node has no idle time.
+//! Invariant: the period is no shorter than the configured one while any node has no idle time. It is longer only while
+//! most nodes of a deep tree are *full*, or the machines are late.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tributary_host::Traffic;
+
+use super::messages::Attendance;
+use super::pace::NOISE;
+use super::tick::stretch;
 
 /// The constant of that proportion: idle nodes that only write would tick this many times as often.
 const KEENNESS: f32 = 20.0;
@@ -23,6 +28,11 @@ const KEENNESS: f32 = 20.0;
 const SHORTEST: Duration = Duration::from_millis(3);
 /// Ticks use up the idle time that called for them, so each heartbeat goes only this share of the way.
 const DAMPING: f32 = 0.25;
+/// A node is full if its clients' requests wait this long for a worker. Its idle time would not tell: that of a full
+/// virtual machine seems to be an eighth.
+const LONG_QUEUE: Duration = Duration::from_millis(5);
+/// The cluster is full once the first share of its nodes with clients are, and until only the second are.
+const FULL: (f32, f32) = (0.5, 0.25);
 
 /// The traffic of some nodes, in a form that adds up.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -34,7 +44,9 @@ pub(crate) struct Strain {
     crowding: f32,
     /// The longest queueing or backlog of any node, in microseconds. It sets the pace of background work, and not the tick.
     queueing: u32,
-    has_clients: bool,
+    /// How many have clients, and how many of those are full.
+    serving: u32,
+    full: u32,
 }
 
 fn crowding(idle: f32) -> f32 {
@@ -43,14 +55,15 @@ fn crowding(idle: f32) -> f32 {
 
 impl Strain {
     pub fn of(Traffic { reads, writes, idle, queueing, backlog }: Traffic) -> Strain {
-        let has_clients = queueing.is_some();
+        let (serving, full) = (queueing.is_some().into(), (queueing > Some(LONG_QUEUE)).into());
         let queueing = backlog.max(queueing.unwrap_or_default()).as_micros() as u32;
         Strain {
             writes,
             reads: reads * crowding(idle),
             crowding: crowding(idle),
             queueing,
-            has_clients,
+            serving,
+            full,
         }
     }
 
@@ -59,12 +72,13 @@ impl Strain {
         self.reads += other.reads;
         self.crowding = self.crowding.max(other.crowding);
         self.queueing = self.queueing.max(other.queueing);
-        self.has_clients |= other.has_clients;
+        self.serving = self.serving.saturating_add(other.serving);
+        self.full = self.full.saturating_add(other.full);
     }
 
     /// `None` if no client could be waiting in it.
     pub fn queueing(self) -> Option<u32> {
-        self.has_clients.then_some(self.queueing)
+        (self.serving > 0).then_some(self.queueing)
     }
 
     /// How many ticks it calls for in the longest period. The next write counts, so that a quiet cluster is ready for it.
@@ -79,11 +93,43 @@ pub(super) struct Tempo {
     pub own: Strain,
     /// At the root: how many more ticks than one there are in the longest period.
     extra: f32,
+    /// A moving average of the share of the nodes that are full.
+    share_full: f32,
+    is_full: bool,
+    /// The nodes' lateness, as far as fewer ticks would help it.
+    lateness: Duration,
 }
 
 impl Tempo {
-    /// At each heartbeat, with the whole cluster's strain.
-    pub fn adjust(&mut self, strain: Strain, longest: Duration) {
+    /// For the root, at each heartbeat. The cluster's size calls for the `configured` period.
+    pub fn review(&mut self, all: &Attendance, is_deep: bool, configured: Duration) {
+        let Attendance { strain, standard, .. } = *all;
+        // In a flat tree a doubled tick gains 4% of reads at most, and writes take half as long again.
+        self.weigh(if is_deep { strain } else { Strain::default() });
+        // Views take longer over a longer tick's epoch, so under relays they would keep it long with CPU to spare.
+        self.lateness =
+            if is_deep && !self.is_full { standard.overrun() } else { standard.usual() };
+        // Relays need the tick to merge reports. And nodes that are late have no time to spare, whatever
+        // they think: they share their cores.
+        let may_shorten = !is_deep && standard.usual() <= NOISE;
+        self.adjust(
+            if may_shorten { strain } else { Strain::of(Traffic::default()) },
+            self.longest(configured),
+        );
+    }
+
+    fn weigh(&mut self, Strain { serving, full, .. }: Strain) {
+        self.share_full += DAMPING * (full as f32 / serving.max(1) as f32 - self.share_full);
+        self.is_full = self.share_full > if self.is_full { FULL.1 } else { FULL.0 };
+    }
+
+    /// The period, unless spare time shortens it. The lateness of a healthy machine does not stretch it.
+    pub fn longest(&self, configured: Duration) -> Duration {
+        let period = configured * (1 + u32::from(self.is_full));
+        if self.lateness > NOISE { stretch(period, self.lateness) } else { period }
+    }
+
+    fn adjust(&mut self, strain: Strain, longest: Duration) {
         let extra = self.extra + DAMPING * (strain.ticks() - 1.0 - self.extra);
         // No further than it takes to have no tick, so that one is soon back when it is needed.
         self.extra = extra.clamp(0.0, longest.div_duration_f32(SHORTEST));
@@ -133,6 +179,19 @@ mod tests {
         assert_eq!(settled(0.2, 0.5), [4; 3]);
         assert_eq!(settled(0.2, 1.0), [0; 3]);
         assert_eq!(settled(1.0, 0.1), [8; 3]);
+    }
+
+    #[test]
+    fn a_deep_tree_ticks_half_as_often_while_its_nodes_are_full() {
+        let mut tempo = Tempo::default();
+        let mut period = |full: u32, is_deep| {
+            let strain = Strain { serving: 10, full, ..Strain::of(Traffic::default()) };
+            let all = Attendance::of(crate::NodeId(1), crate::Epoch(0), Default::default(), strain);
+            (0..20).for_each(|_| tempo.review(&all, is_deep, LONGEST));
+            tempo.longest(LONGEST).as_millis()
+        };
+        assert_eq!([4, 6, 4, 2].map(|full| period(full, true)), [8, 16, 16, 8]);
+        assert_eq!(period(10, false), 8);
     }
 
     #[test]

@@ -30,8 +30,9 @@ use crate::{Cluster, Epoch};
 /// After this long without a word, the root is taken to have stopped sending them.
 const SILENCE: Duration = LONGEST_PROMISE.saturating_mul(4);
 /// A word that comes too late for this node's wish lengthens that by the first of these, and any other shortens it by
-/// the second. So it settles where one in about thirty is late.
-const STEPS: (Duration, Duration) = (Duration::from_micros(300), Duration::from_micros(10));
+/// the second. So it settles where one in twelve is late. Each millisecond more would be added to every write,
+/// and a late word only delays the reads of changed answers, or of a node without a lease, until it comes.
+const STEPS: (Duration, Duration) = (Duration::from_micros(220), Duration::from_micros(20));
 
 /// A release, with the earliest and the latest that its time can be on this node's clock.
 struct Release {

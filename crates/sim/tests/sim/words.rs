@@ -9,6 +9,7 @@ use tributary_epoch::Epoch;
 use tributary_host::memory::Conditions;
 use tributary_host::{Address, Bug, Lane};
 use tributary_sim::{Fleet, Layout};
+use tributary_value::SqlState;
 
 use crate::leases::{QUESTIONS, assert_needs, bystanders, misses, outsider};
 use crate::mirrors::calls;
@@ -300,4 +301,27 @@ async fn words_end_with_the_writes_and_a_lone_write_waits_for_no_promise() {
     let (then, after) = (sent(), lone_writes().await);
     assert!(then.iter().all(|it| *it > 0) && sent() == then, "{then:?}, {:?}", sent());
     assert!(after < before + Duration::from_millis(2), "{before:?}, {after:?}");
+}
+
+/// The voters commit epochs, but the root's rolls no longer reach them.
+#[tokio::test(start_paused = true)]
+async fn writes_are_refused_once_nothing_has_settled_for_seconds() {
+    let stage = stage(None).await;
+    let (fleet, root) = (&stage.fleet, root(&stage.fleet));
+    fleet.network.spare(Some(Lane::Control));
+    let seats = fleet.membership().unwrap().sequencer().replicas.clone();
+    let voters = seats.into_iter().filter_map(|it| fleet.machine_of(it)).filter(|it| *it != root);
+    fleet
+        .network
+        .partition(&[fleet.address(root)], &Vec::from_iter(voters.map(|it| fleet.address(it))));
+    let mut writer = fleet.connect(outsider(fleet)).unwrap();
+    let mut vote = async |voter: u32| {
+        let outcome = writer.execute(&format!("INSERT INTO votes VALUES (1, {voter})"), &[]).await;
+        outcome.map(drop).map_err(|error| error.state)
+    };
+    assert_eq!(vote(1).await, Err(SqlState::OUTCOME_UNKNOWN));
+    assert_eq!(vote(2).await, Err(SqlState::REFUSED));
+    fleet.network.heal();
+    sleep(1000 * MS).await;
+    assert_eq!(vote(2).await, Ok(()));
 }
