@@ -18,6 +18,8 @@ const LONG_MEMORY: f32 = 10.0;
 const TOLERATED: f32 = 40.0;
 /// It may also have this many times the standard's.
 const LATITUDE: f32 = 2.0;
+/// The root does more, and so loses more on a busy machine. Its successor would fare no better.
+const ROOTS_LATITUDE: f32 = 2.0 * LATITUDE;
 /// A stall counts whole up to the first of these, in milliseconds, and then less and less, up to the second.
 /// One, however long, says nothing about the next.
 const STALL: (f32, f32) = (12.0, 30.0);
@@ -137,12 +139,12 @@ impl Judge {
     }
 
     /// Gives the verdict, by the voters' word of all the records.
-    pub fn hear(&mut self, standard: Record, now: Instant) {
+    pub fn hear(&mut self, standard: Record, is_root: bool, now: Instant) {
         self.standard = Some(standard);
         self.charge(0.0, now);
         let usual = f32::from(standard.debt);
         let Some((unsteady, probation)) = self.sentence else {
-            if self.debt > TOLERATED + LATITUDE * usual {
+            if self.debt > TOLERATED + usual * if is_root { ROOTS_LATITUDE } else { LATITUDE } {
                 let is_again = self.released.is_some_and(|it| now < it + 2 * LONG_PROBATION);
                 self.sentence = Some((now, if is_again { LONG_PROBATION } else { PROBATION }));
             }
@@ -178,7 +180,7 @@ mod tests {
             let standard = Record::standard(judges.iter().map(Judge::record)).unwrap();
             for (node, judge) in judges.iter_mut().enumerate() {
                 happens(tenth, node, judge, now);
-                judge.hear(standard, now);
+                judge.hear(standard, false, now);
             }
             (0..nodes).filter(|node| judges[*node].is_late()).collect()
         };
@@ -233,6 +235,20 @@ mod tests {
         };
         assert_eq!(late(Shortage { ran: 0.5, waited: 0.02 }), Some((23, 99)));
         assert_eq!(late(Shortage { ran: 0.01, waited: 0.02 }), None);
+    }
+
+    #[test]
+    fn a_root_may_lose_more_than_others_on_a_machine_that_is_busy_for_all() {
+        let is_late = |is_root, usual| {
+            let (now, mut judge) = (Instant::now(), Judge::new(Instant::now()));
+            (0..16).for_each(|_| judge.note_stall(200 * MS, now));
+            judge.hear(Record { debt: usual, waiting: 0 }, is_root, now);
+            judge.is_late()
+        };
+        assert_eq!(
+            [is_late(false, 150), is_late(true, 150), is_late(true, 50)],
+            [true, false, true]
+        );
     }
 
     #[test]

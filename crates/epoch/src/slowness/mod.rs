@@ -77,7 +77,7 @@ async fn keep_watch(node: Arc<Node>) {
 pub(crate) fn hear(node: &Node, standard: Record) {
     let mut judge = node.judge.lock();
     let was_late = judge.is_late();
-    judge.hear(standard, Instant::now());
+    judge.hear(standard, node.term_as_root().is_some(), Instant::now());
     let (is_late, own) = (judge.is_late(), judge.record());
     drop(judge);
     node.sequencer.replicas.set_late(is_late);
