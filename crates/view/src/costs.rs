@@ -214,10 +214,10 @@ pub struct FillCost {
     part: Average,
     /// In microseconds. Unlike `work`, it knows at once of a join that makes a million pairs.
     time: Average,
-    /// The same for direct fills, their steps, and the share of them that succeed.
+    /// The same for direct fills, their steps, and the share of them that fail.
     direct_time: Average,
     direct_steps: Average,
-    direct_share: Average,
+    failed_share: Average,
 }
 
 #[derive(Default)]
@@ -317,7 +317,8 @@ impl FillCost {
 
     /// Notes whether a miss that tried to be direct could be.
     pub fn record_way(&self, was_direct: bool) {
-        self.direct_share.record(f32::from(u8::from(was_direct)));
+        // Never zero, which an average takes for having no samples.
+        self.failed_share.record(if was_direct { 0.01 } else { 1.0 });
     }
 
     /// False if most attempts would use up their steps for nothing.
@@ -325,14 +326,15 @@ impl FillCost {
         self.direct_steps.get() <= 0.75 * MOST_DIRECT_STEPS as f32
     }
 
-    /// Whether most misses are filled directly, so that no other node has reason to keep a key for this one.
+    /// Whether most misses are filled directly, so that no other node has reason to keep a key for this one. They are
+    /// taken to be until some have been tried.
     pub fn is_at_hand(&self) -> bool {
-        self.direct_share.get() > 0.5 && self.may_be_direct()
+        self.failed_share.get() < 0.5 && self.may_be_direct()
     }
 
     /// The same for nearly all of them.
     pub fn is_always_at_hand(&self) -> bool {
-        self.direct_share.get() > 0.85 && self.may_be_direct()
+        self.failed_share.get() < 0.15 && self.may_be_direct()
     }
 
     pub fn direct(&self) -> Price {

@@ -1,7 +1,7 @@
 //! When a node has no time to make every key resident that has room, or to step every result.
 //!
 //! Building a circuit and letting it in costs several direct fills, and for a cheap plan so does a step. A node that
-//! would spend over a tenth of its time so becomes *thrifty* with the caches that ask most of it. Their keys get
+//! would spend over a fiftieth of its time so becomes *thrifty* with the caches that ask most of it. Their keys get
 //! [pages](crate::page), and a circuit only if running their programs again proves dearer. The circuits that they had
 //! before take no more steps, and their next readers *reassemble* them as pages.
 //!
@@ -16,11 +16,13 @@ use std::time::Duration;
 use crate::parking::Quarter;
 
 /// A node may spend this fraction of its threads' time,
-const NODES_SHARE: u32 = 10;
+const NODES_SHARE: u32 = 50;
 /// and any one cache this fraction of one thread's, whatever the others do.
-const CACHES_SHARE: u32 = 200;
+const CACHES_SHARE: u32 = 1000;
 /// At once, a cache may spend this fraction of what a thread may.
 const CACHES_BURST: u32 = 10;
+/// A step that changes nothing counts so many times, as when each insert visits every page of a cursor. Writes wait for those.
+pub const IDLE_STEP: u32 = 16;
 /// Work that nobody has asked for may take this fraction of the threads' time.
 const SPARE_SHARE: u32 = 50;
 
@@ -113,16 +115,16 @@ mod tests {
         let (thrift, [busy, quiet]) =
             (Thrift::new(Duration::from_secs(1), Duration::ZERO, 2), <[Debt; 2]>::default());
         let mut quarters = (0..).map(Quarter);
-        let mut after = |seconds: usize, percent: u32| {
+        let mut after = |seconds: usize, mille: u32| {
             let charge = |now| {
-                [(&busy, percent * 10), (&quiet, 1)]
-                    .map(|(cache, mille)| thrift.charge(cache, Quarter::LENGTH * mille / 1000, now))
+                [(&busy, mille * 10), (&quiet, 5)]
+                    .map(|(cache, share)| thrift.charge(cache, Quarter::LENGTH * share / 10_000, now))
             };
             quarters.by_ref().take(4 * seconds).map(charge).fold([false; 2], |_, last| last)
         };
-        assert_eq!(after(600, 19), [false, false]);
-        assert_eq!(after(2, 100), [false, false]);
-        assert_eq!(after(600, 100), [true, false]);
-        assert_eq!(after(11, 0), [false, false]);
+        assert_eq!(after(600, 39), [false, false]);
+        assert_eq!(after(2, 900), [false, false]);
+        assert_eq!(after(600, 1000), [true, false]);
+        assert_eq!(after(51, 0), [false, false]);
     }
 }

@@ -27,7 +27,7 @@ pub const RISKS: [&str; 3] = ["minority-writes", "unseen-libraries", "nothing"];
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Thrift {
-    /// While keeping every key would take over a tenth of its time
+    /// While keeping every key would take over a fiftieth of its time
     Auto,
     Always,
     Never,
@@ -59,8 +59,8 @@ pub struct Options {
     /// The hard budget for cached results and all that is kept to maintain them
     #[arg(long, value_name = "SIZE", default_value = "256MiB", env = "TRIBUTARY_CACHE_MEMORY")]
     cache_memory: Size,
-    /// When a node makes only hot or costly keys resident, and computes the others from its own data. That is
-    /// faster under load, but only resident keys are sure of an answer during overload and rebuilds
+    /// When a node keeps only the replies of cheap keys, and runs their queries again for a change. That is
+    /// faster under load, and takes less memory
     #[arg(long, value_name = "WHEN", default_value = "auto", env = "TRIBUTARY_THRIFT")]
     thrift: Thrift,
     /// Memory for caching the tables on disk, and for buffering writes to them

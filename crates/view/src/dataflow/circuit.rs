@@ -35,7 +35,7 @@ pub struct Stepped {
     pub reroutes: Reroutes,
 }
 
-/// The rows of a result, in order.
+/// The rows of a circuit, in order and as they are stored. A [page of replies](crate::page) is what a client gets.
 #[derive(Debug)]
 pub struct Page {
     pub rows: usize,

@@ -34,6 +34,7 @@ use crate::history::Step;
 use crate::keeping::Keeping;
 use crate::resident::Resident;
 use crate::resting::{LARGEST_SHARE, Resting};
+use crate::thrift::IDLE_STEP;
 
 /// What a page usually takes. A step waits for no result that would cost more than all of a thread's
 /// [eager](crate::Config::eager_results) ones should.
@@ -466,11 +467,9 @@ impl Maintainer {
             return None;
         }
         self.inventory.charge(slot, price, is_typical.then_some(rows));
-        self.keeping.thrift.charge(
-            &resident.cache.debt,
-            price.time(),
-            self.keeping.residents.quarter(),
-        );
+        let is_idle = update.as_ref().is_ok_and(|it| it.page.is_none());
+        let time = price.time() * if is_idle { IDLE_STEP } else { 1 };
+        self.keeping.thrift.charge(&resident.cache.debt, time, self.keeping.residents.quarter());
         if let Err(error) = &update
             && error.state == SqlState::INTERNAL_ERROR
         {

@@ -292,7 +292,7 @@ impl Pages {
         reads: Option<u8>,
     ) -> bool {
         let is_last = |page: &Page| page.is_of(request, key);
-        let (reads, freed) = match reads {
+        let (believed, freed) = match reads {
             Some(reads) => (policy.believed(reads), 0),
             None => match self.stripe(key.hash).read().find(key.hash, is_last) {
                 Some(last) if last.checked.load(Relaxed) < served.epoch.0 => {
@@ -304,8 +304,9 @@ impl Pages {
         // Its sheet is written only once it has been let in.
         let held: usize = holds.iter().map(Hold::bytes).sum();
         let most = Page::size_for(Sheet::size(&key.args, table, reply)) + held;
-        let (charged, score) = (most.saturating_sub(freed), saving.score(reads, most));
-        if most > self.largest || !self.make_room(charged, (score, key.hash), (policy, now)) {
+        let (charged, score) = (most.saturating_sub(freed), saving.score(believed, most));
+        let is_admitted = most <= self.largest && reads.is_none_or(|it| policy.admits(saving, it, most));
+        if !is_admitted || !self.make_room(charged, (score, key.hash), (policy, now)) {
             self.remove_if(key.hash, |page| freed > 0 && is_last(page));
             return false;
         }
@@ -315,7 +316,7 @@ impl Pages {
             formats: request.formats,
             since: served.since,
             checked: served.epoch.0.into(),
-            reads: Popularity::new(reads, now),
+            reads: Popularity::new(believed, now),
             saving,
             bytes: Sheet::write(request, &key.args, table, reply).into(),
             holds: (!holds.is_empty()).then(|| Box::new((holds.into(), held))),

@@ -306,7 +306,9 @@ impl Direct {
             pages.keep((request, key), made, (policy, residents.now()), reads)
         };
         let Some(resident) = residents.find(key) else {
-            if !is_cheap && cache.fill_cost.repays_a_circuit(runs) {
+            // A first run says nothing of how often the key changes.
+            let is_again = has == Has::Page || !is_kept;
+            if is_again && !is_cheap && cache.fill_cost.repays_a_circuit(runs) {
                 self.filler.adopt(request, key, cache.fill_cost.usual_saving(), reply_bytes);
             }
             return;
