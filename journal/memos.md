@@ -9,8 +9,8 @@ suggested that a cheap result needs none: keep its reply, stamp the source keys 
 
 Circuits stay, and stamped replies are a tier below them.
 
-- **A memo** (`view/src/memos/`) is a direct fill's reply, with four bytes for each source key that it read. It takes 1.2 times its bytes, and about 130 more.
-- **A thrifty node** (`view/src/thrift.rs`) builds a circuit only for a key that has been read 32 times, or whose fills a circuit would have spared. It takes a list
+- **A memo** (since replaced by [pages](pages.md)) is a direct fill's reply, with four bytes for each source key that it read. It takes 1.2 times its bytes, and about 130 more.
+- **A thrifty node** (`view/src/keep/thrift.rs`) builds a circuit only for a key that has been read 32 times, or whose fills a circuit would have spared. It takes a list
   as one key. Where a direct fill costs no more than a step, a write parks the result and its reader fills it, while the circuit catches up in batches.
 - **A direct fill of under 40 µs waits for no turn.**
 

@@ -12,7 +12,7 @@ stands still while a task runs, so admission was tested only by its unit tests.
 | decision | owner | it replaced |
 | --- | --- | --- |
 | whether a fill or an uncached read may start | `shard/src/service/admission.rs` | a turnstile there, two semaphores in the views, and one in the shard's service |
-| whether a result, or a copy of one, gets memory | `view/src/policy.rs` | conditions in the fill and in forwarding |
+| whether a result, or a copy of one, gets memory | `view/src/keep/policy.rs` | conditions in the fill and in forwarding |
 | which peers are slow or out of reach, and how long to wait for one | `shard/src/client/health.rs` | suspects, shunned owners and detours |
 | sharing a request | `host/src/flights.rs` | the views' flights and the gatherer's list |
 

@@ -5,7 +5,7 @@
 **Cause.** A shared cell was found by a key's hash, and then only its key was compared. For one key, just 32 bits of that hash
 tell two sources apart.
 
-**Fix.** A cell is named by its source and the hash (`view/src/cells.rs`, `CellId`), as is a page's watch on it. A page knows each slot's source
+**Fix.** A cell is named by its source and the hash (`view/src/resident/cells.rs`, `CellId`), as is a page's watch on it. A page knows each slot's source
 from its plan. The key is still compared whole.
 
 **Test.** `sim/tests/sim/collisions.rs`, `a_cell_stands_only_for_its_own_source`.

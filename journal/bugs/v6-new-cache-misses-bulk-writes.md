@@ -7,8 +7,8 @@ one, lacked. Prepared statements went on using the new cache's handle. But a not
 that was not forgotten read that source.
 
 **Fix.** What is heard no longer depends on handles. The inventory counts the sources of every page that can still be read
-(`view/src/maintain/inventory.rs`, `uses`). And a catalog is taken to have dropped only ids that it could have known (`view/src/caches.rs`),
+(`view/src/maintain/inventory.rs`, `uses`). And a catalog is taken to have dropped only ids that it could have known (`view/src/cache/mod.rs`),
 which keeps the new cache's statistics.
 
-**Test.** `view/src/caches.rs`, `a_cache_that_is_newer_than_a_catalog_is_not_taken_for_dropped`, and `view/src/maintain/races.rs`,
+**Test.** `view/src/cache/mod.rs`, `a_cache_that_is_newer_than_a_catalog_is_not_taken_for_dropped`, and `view/src/maintain/races.rs`,
 `a_source_is_heard_while_any_version_of_a_page_may_be_read`. The race itself takes two threads, so the simulator cannot make it.

@@ -1,49 +1,44 @@
-//! The partial half of the dataflow: query results in memory, kept current by deltas.
+//! The partial half of the dataflow: query results in memory, each exact at the epochs that it is read at.
+//!
+//! A result is kept in one of two forms. A *page* is a reply, which its readers check, patch or compute again. A *circuit*
+//! has the state to take each change, for keys that are too costly to compute again, and on nodes with time to spare.
 //!
 //! ```text
-//!  read ──> page ──> resident ──(miss)──> serve ──> the key's owner, or a fill ──> a program, or dataflow::open
-//!            ^          ^                                  │ reply    │ candidate
-//!            │          └──────────── maintain <───────────│──────────┘
-//!            └── stamps <── frames ──> dataflow::step      │
-//!            └─────────────────────────────────────────────┘
+//!  read ──> page ──> resident ──(miss)──> serve ──> program ──> a reply, and perhaps a page
+//!             ^         ^                   ├─────> dataflow ──> a circuit, which is offered to maintain
+//!             │         └──── maintain      └─────> the key's owner
+//!             └─── frames ───────^
 //! ```
 //!
-//! [`Views`] answers hits itself. In `serve`, `Misses` decides where any other read goes: `Direct` runs its
-//! program on the spot, or a `Forwarder` asks another node, whose `Owner` answers, or the `Filler` answers here.
-//! `Caches` knows which caches can be read, and the `Maintainer` is a task of its own.
+//! | folder | owns |
+//! | --- | --- |
+//! | `cache` | each cache as this node has it, and its counts |
+//! | `program` | a plan as steps over borrowed rows |
+//! | `page` | replies and what they rest on: finding, checking and patching them |
+//! | `dataflow` | a circuit's operators |
+//! | `resident` | the circuits' results, as readers see them |
+//! | `maintain` | the one task that changes those |
+//! | `serve` | where and how a miss is computed |
+//! | `keep` | one budget, and what deserves memory and time |
+//! | `sliding`, `watch` | reads whose bounds move with the clock, and telling clients of changes |
 //!
 //! Invariant: an answer is the cache's query at the epoch that it is labelled with. Anything that
 //! might not be is evicted or computed afresh, never repaired.
 
-mod barrier;
-mod caches;
-mod cells;
+mod cache;
 mod config;
-mod costs;
 mod dataflow;
-mod history;
-mod inbox;
-mod keeping;
+mod keep;
 mod key;
 mod maintain;
-mod oversized;
-mod owners;
 mod page;
-mod parking;
-mod policy;
 mod program;
-mod published;
 mod render;
 mod request;
 mod resident;
-mod resting;
 mod serve;
 mod settling;
 mod sliding;
-mod stats;
-mod subplans;
-mod tally;
-mod thrift;
 mod watch;
 
 use std::collections::BTreeMap;
@@ -58,23 +53,23 @@ use tributary_schema::{Cache, CacheId, SourceId};
 use tributary_shard::Shards;
 use tributary_value::{SqlError, SqlResult, Value};
 
-pub use crate::caches::CacheStats;
-use crate::caches::Caches;
+pub use crate::cache::CacheStats;
+use crate::cache::Caches;
+pub use crate::cache::oversized::TooLarge;
+pub use crate::cache::published::{CacheHandle, Published};
+use crate::cache::tally::Answer;
 pub use crate::config::{Config, Thresholds};
 use crate::dataflow::shared::Subplans;
-use crate::inbox::Inbox;
-use crate::keeping::Keeping;
+use crate::keep::Keeping;
+use crate::keep::policy::Policy;
+use crate::keep::thrift::Thrift;
 use crate::key::Key;
-use crate::maintain::{Eviction, Maintainer};
-pub use crate::oversized::TooLarge;
+use crate::maintain::inbox::Inbox;
+use crate::maintain::{Eviction, Maintainer, barrier};
 use crate::page::Pages;
-use crate::policy::Policy;
-pub use crate::published::{CacheHandle, Published};
 pub use crate::request::{At, Formats, Request, Served};
 use crate::resident::Residents;
 use crate::serve::{Misses, Read};
-use crate::tally::Answer;
-use crate::thrift::Thrift;
 use crate::watch::Watcher;
 pub use crate::watch::{News, TextKey, Topic, Watches};
 
@@ -131,7 +126,7 @@ impl Views {
             inbox: inbox.clone(),
         });
         let misses = Misses::start(keeping.clone(), caches.clone(), budget);
-        stats::answer(&host, caches.clone());
+        cache::stats::answer(&host, caches.clone());
         barrier::answer(&host, inbox.clone());
         host.spawn(keeping.clone().keep_time());
         let watcher = Arc::new(Watcher::new(keeping.clone(), caches.clone()));
@@ -230,7 +225,7 @@ impl Views {
 
     /// The same, summed over the nodes that answer.
     pub async fn stats(&self) -> BTreeMap<CacheId, CacheStats> {
-        stats::gather(&self.0.host, &self.0.cluster).await
+        cache::stats::gather(&self.0.host, &self.0.cluster).await
     }
 
     /// How many key lookups this node's fills have made, for each cache and source.

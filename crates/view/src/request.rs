@@ -7,7 +7,7 @@ use tributary_epoch::{Cluster, Epoch};
 use tributary_value::Value;
 use tributary_value::wire::Format;
 
-use crate::published::CacheHandle;
+use crate::cache::published::CacheHandle;
 
 /// One read of one key.
 #[derive(Clone, Copy)]

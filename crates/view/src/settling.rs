@@ -7,9 +7,9 @@ use bytes::BytesMut;
 use tributary_epoch::{Epoch, Unreachable};
 use tributary_host::Bug;
 
-use crate::keeping::Keeping;
+use crate::cache::published::Published;
+use crate::keep::Keeping;
 use crate::program::Reads;
-use crate::published::Published;
 use crate::{At, Request, Served, Views};
 
 /// From when a program's rows at `epoch` are known to have been the same, as far as that spares them being held.

@@ -8,7 +8,7 @@ use tributary_sim::Layout;
 use tributary_value::Value;
 
 use crate::leases::assert_needs;
-use crate::stage::{EVICTIONS, Stage, Statistic, UPQUERIES};
+use crate::stage::{EVICTIONS, MISSES, Stage, Statistic, UPQUERIES};
 
 const MS: Duration = Duration::from_millis(1);
 const DIRECT: &str = "tributary_direct_fills_total";
@@ -206,22 +206,25 @@ async fn a_patch_has_every_slot_and_is_of_its_readers_epoch() {
 
 #[tokio::test(start_paused = true)]
 async fn inserts_that_change_no_page_of_a_cursor_soon_visit_none() {
-    let next = "SELECT voter FROM votes WHERE thread = 0 AND voter < $1 ORDER BY voter DESC LIMIT 2";
-    let (usual, of) = (Layout::default().config.thresholds, |it: u64| next.replace("$1", &it.to_string()));
+    let next =
+        "SELECT voter FROM votes WHERE thread = 0 AND voter < $1 ORDER BY voter DESC LIMIT 2";
+    let (usual, of) =
+        (Layout::default().config.thresholds, |it: u64| next.replace("$1", &it.to_string()));
     let stage = stage(|it| it.config.thresholds = usual, next).await;
     stage.run("INSERT INTO votes SELECT 0, n FROM generate_series(1, 999) n").await;
-    let mut upkeep = Vec::new();
-    for round in 0..8 {
-        for cursor in (3..999).step_by(2).flat_map(|it| [it; 2]) {
+    let read_all = async || {
+        for cursor in (3..999).step_by(2) {
             stage.expect(&of(cursor), &format!("{} {}", cursor - 1, cursor - 2)).await;
         }
-        let spent = || stage.fleet.node(0).unwrap().views.local_stats().values().next().unwrap().upkeep;
-        let before = spent();
-        for voter in 0..20 {
-            stage.run(&format!("INSERT INTO votes VALUES (0, 1000 + {round} * 20 + {voter})")).await;
-        }
-        upkeep.push(spent() - before);
+    };
+    read_all().await;
+    assert_eq!(stage.statistic(Statistic::Keys).await, 498);
+    let misses = stage.total(MISSES);
+    for voter in 1000..1100 {
+        read_all().await;
+        stage.run(&format!("INSERT INTO votes VALUES (0, {voter})")).await;
     }
-    assert!(!upkeep[0].is_zero() && upkeep[7].is_zero(), "{upkeep:?}");
-    stage.expect_resident(&of(3), "2 1").await;
+    // Each circuit has made way for a page, and no key has ceased to be resident.
+    assert!(stage.total(EVICTIONS) >= 490, "{}", stage.total(EVICTIONS));
+    assert_eq!(stage.total(MISSES), misses);
 }

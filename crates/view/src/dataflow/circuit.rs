@@ -2,7 +2,7 @@
 //!
 //! A page holds each row's decorations as they were when the row entered it, and a step does not
 //! revisit them. One vote may show in 100,000 pages, so what has changed since is kept once for
-//! all of them, in the [cells](crate::cells).
+//! all of them, in the [cells](crate::resident::cells).
 //!
 //! Invariant: every row of a page has all the decorations that its plan [requires](Plan::required).
 //! An unchecked body's rows include the query's, so if its first rows have them, those are the

@@ -32,6 +32,7 @@ mod rows;
 pub mod scan;
 pub mod shared;
 mod sorted;
+mod subplans;
 #[cfg(test)]
 pub mod tests;
 mod top;

@@ -22,8 +22,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::bulk::Bulk;
 use super::rows::{Rows, consolidate, size_of_rows};
 use super::{Cutoff, Env, Opened, Sources, State, Stepping, beneath_maps};
-use crate::costs::timed;
-use crate::subplans::{self, Instance, Name};
+use crate::dataflow::subplans::{self, Instance, Name};
+use crate::keep::costs::timed;
 
 pub type Subplans = subplans::Subplans<Held>;
 

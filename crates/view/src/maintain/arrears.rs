@@ -22,10 +22,10 @@ use super::gather::Interest;
 use super::inventory::Inventory;
 use super::step::Arrivals;
 use super::tables::Slot;
-use crate::cells::CellId;
 use crate::dataflow::Page;
-use crate::history::Step;
 use crate::resident::Resident;
+use crate::resident::cells::CellId;
+use crate::resident::history::Step;
 
 /// The arrivals that are exact only at some epoch before the step's start.
 pub struct Behind<'a> {

@@ -1,4 +1,4 @@
-//! What a step makes of the [cells](crate::cells).
+//! What a step makes of the [cells](crate::resident::cells).
 //!
 //! A cell holds a key's first entry. Changes alone keep it current, except that it is looked up when
 //! the first of several entries leaves, and when a cell is made from a change that does not tell all.
@@ -17,9 +17,9 @@ use tributary_schema::{Catalog, Change, Definition, Entry, Source, SourceId};
 use super::changes::{Changes, Dated, Upqueries};
 use super::inventory::Inventory;
 use super::late_cells::LateCells;
-use crate::cells::CellId;
 use crate::dataflow::first_entry;
-use crate::history::Step;
+use crate::resident::cells::CellId;
+use crate::resident::history::Step;
 
 /// A key and its new first entry, or `None` if that could not be learned.
 type CellUpdate = (CellId, Option<(Bytes, Option<Entry>)>);

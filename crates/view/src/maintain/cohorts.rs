@@ -12,9 +12,9 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use tributary_schema::{Cache, CacheId};
 
 use super::tables::Slot;
-use crate::parking::Doom;
-use crate::published::CacheHandle;
+use crate::cache::published::CacheHandle;
 use crate::resident::Resident;
+use crate::resident::parking::Doom;
 
 #[derive(Default)]
 pub struct Cohorts {

@@ -21,7 +21,7 @@ use tributary_schema::{KeyHash, SourceId};
 
 use super::changes::{Backlog, Changes, Dated, Name, Weight, size_of_changes};
 use super::tables::Striped;
-use crate::parking::Signal;
+use crate::resident::parking::Signal;
 
 /// A member that is further behind than its crowd's log goes is filled again.
 const MOST_CROWD_BYTES: usize = 256 << 10;

@@ -24,16 +24,16 @@ use super::feed::{Cursor, Cursors, News, Run, Standing};
 use super::job::Update;
 use super::routes::Routes;
 use super::tables::{Slot, Slots, Striped};
-use crate::cells::{CellId, Cells, Content};
-use crate::costs::{Price, Saving};
+use crate::cache::published::CacheHandle;
 use crate::dataflow::{Page, Reroutes, Sorted};
-use crate::history::{History, Step, Version};
-use crate::inbox::Candidate;
-use crate::parking::Parking;
-use crate::policy::{Frequency, Popularity, Tick};
-use crate::published::CacheHandle;
+use crate::keep::costs::{Price, Saving};
+use crate::keep::policy::{Frequency, Popularity, Tick};
+use crate::maintain::inbox::Candidate;
+use crate::resident::cells::{CellId, Cells, Content};
+use crate::resident::history::{History, Step, Version};
+use crate::resident::parking::Parking;
+use crate::resident::resting::{Resting, least_size, size_of_result};
 use crate::resident::{HOT, Resident, Residents, Shown};
-use crate::resting::{Resting, least_size, size_of_result};
 
 /// An entry of a hash table that is half full.
 const WATCH_SIZE: usize = 48;

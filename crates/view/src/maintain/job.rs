@@ -13,12 +13,12 @@ use tributary_value::{Meter, SqlError, SqlResult, SqlState, row};
 
 use super::changes::{Backlog, Since, Upqueries};
 use super::tables::Slot;
-use crate::costs::{Price, Saving, timed};
 use crate::dataflow::shared::Subplans;
 use crate::dataflow::{Page, Reroutes, Sources};
-use crate::history::Step;
+use crate::keep::costs::{Price, Saving, timed};
 use crate::resident::Resident;
-use crate::resting::Resting;
+use crate::resident::history::Step;
+use crate::resident::resting::Resting;
 use crate::serve::{Refilled, Refiller};
 
 /// A job in the background may take so many times the steps of one that is awaited.

@@ -20,8 +20,8 @@ use super::cell_steps::{Answer, First, Questions, look_up};
 use super::changes::Upqueries;
 use super::feed::{Cursors, Feed, News, Standing};
 use super::inventory::Inventory;
-use crate::cells::CellId;
-use crate::history::Step;
+use crate::resident::cells::CellId;
+use crate::resident::history::Step;
 
 pub struct LateCells {
     cells: BTreeMap<CellId, LateCell>,

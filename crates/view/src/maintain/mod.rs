@@ -6,12 +6,14 @@
 //! readers only follow atomic pointers, it blocks none of them.
 
 mod arrears;
+pub mod barrier;
 mod cell_steps;
 mod changes;
 mod cohorts;
 mod credit;
 mod feed;
 mod gather;
+pub mod inbox;
 mod inventory;
 mod job;
 mod late_cells;
@@ -48,13 +50,13 @@ use self::schedule::Elsewhere;
 use self::step::{Arrival, Arrivals};
 use self::tables::Slot;
 use self::tidy::Chores;
-use crate::caches::{Caches, was_dropped};
-use crate::cells::CellId;
+use crate::cache::{Caches, was_dropped};
 use crate::config::{Config, Thresholds};
-use crate::history::Step;
-use crate::inbox::{Candidate, Offers};
-use crate::keeping::Keeping;
-use crate::resting::Resting;
+use crate::keep::Keeping;
+use crate::maintain::inbox::{Candidate, Offers};
+use crate::resident::cells::CellId;
+use crate::resident::history::Step;
+use crate::resident::resting::Resting;
 use crate::serve::Refiller;
 
 /// One step lets in no more results than these.

@@ -2,15 +2,15 @@
 //!
 //! Changes that were put off may need lookups, and by the next read their shard may be lost. So after any change
 //! the maintainer makes a *round* of its results, and has those that are parked take their changes in the background.
-//! It passes over the caches that it is [thrifty](crate::thrift) with, whose results would be parked again at once.
+//! It passes over the caches that it is [thrifty](crate::keep::thrift) with, whose results would be parked again at once.
 //!
 //! Invariant: rounds take a bounded share of the node's time, and leave half of the background's lanes free.
 
 use super::Maintainer;
 use super::job::AROUND_A_JOB;
 use super::tidy::Pass;
-use crate::costs::Price;
-use crate::keeping::Keeping;
+use crate::keep::Keeping;
+use crate::keep::costs::Price;
 
 /// About what it takes to see that a result is not parked.
 const VISIT: Price = Price(0.25);

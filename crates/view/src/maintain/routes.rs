@@ -14,7 +14,7 @@ use tributary_schema::KeyHash;
 
 use super::feed::Feed;
 use super::tables::Slot;
-use crate::parking::Signal;
+use crate::resident::parking::Signal;
 
 pub struct Routes {
     routes: BTreeSet<(KeyHash, u32)>,

@@ -29,12 +29,12 @@ use super::job::{Job, JobResult, Turns, Update, run_all};
 use super::step::{Arrival, Arrivals, Work, Works};
 use super::tables::Slot;
 use crate::config::Thresholds;
-use crate::costs::Price;
-use crate::history::Step;
-use crate::keeping::Keeping;
+use crate::keep::Keeping;
+use crate::keep::costs::Price;
+use crate::keep::thrift::IDLE_STEP;
 use crate::resident::Resident;
-use crate::resting::{LARGEST_SHARE, Resting};
-use crate::thrift::IDLE_STEP;
+use crate::resident::history::Step;
+use crate::resident::resting::{LARGEST_SHARE, Resting};
 
 /// What a page usually takes. A step waits for no result that would cost more than all of a thread's
 /// [eager](crate::Config::eager_results) ones should.

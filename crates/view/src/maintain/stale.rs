@@ -14,7 +14,7 @@ use super::inventory::Held;
 use super::job::Update;
 use super::salvage::keys_of;
 use super::tables::Slot;
-use crate::history::Step;
+use crate::resident::history::Step;
 
 impl Maintainer {
     /// For the sources that `changes` has lost. What else it has of those is of no use, and is taken out.

@@ -27,10 +27,10 @@ use super::inventory::{Held, Inventory, distinct};
 use super::routes::raise;
 use super::salvage::{Keys, keys_in_demand};
 use super::tables::Slot;
-use crate::cells::CellId;
-use crate::history::Step;
-use crate::parking::Signal;
 use crate::resident::Resident;
+use crate::resident::cells::CellId;
+use crate::resident::history::Step;
+use crate::resident::parking::Signal;
 
 /// Results that readers will have again once this step is done.
 #[derive(Default)]

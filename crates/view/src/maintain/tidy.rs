@@ -11,9 +11,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use super::Maintainer;
 use super::inventory::{Held, Inventory};
 use super::tables::Slot;
-use crate::keeping::Keeping;
-use crate::parking::Quarter;
+use crate::keep::Keeping;
 use crate::resident::HOT;
+use crate::resident::parking::Quarter;
 
 /// Victims are the worst of this many results, drawn at random.
 const SAMPLE: usize = 12;

@@ -39,9 +39,9 @@ pub use self::patch::{Patterns, patch};
 pub use self::sheet::Sheet;
 pub use self::shelf::{Shelf, Shelves};
 use self::stamps::Stamps;
-use crate::costs::Saving;
+use crate::keep::costs::Saving;
+use crate::keep::policy::{Policy, Popularity, Tick};
 use crate::key::Key;
-use crate::policy::{Policy, Popularity, Tick};
 use crate::program::Table;
 use crate::request::{Formats, Request, Served};
 
@@ -305,7 +305,8 @@ impl Pages {
         let held: usize = holds.iter().map(Hold::bytes).sum();
         let most = Page::size_for(Sheet::size(&key.args, table, reply)) + held;
         let (charged, score) = (most.saturating_sub(freed), saving.score(believed, most));
-        let is_admitted = most <= self.largest && reads.is_none_or(|it| policy.admits(saving, it, most));
+        let is_admitted =
+            most <= self.largest && reads.is_none_or(|it| policy.admits(saving, it, most));
         if !is_admitted || !self.make_room(charged, (score, key.hash), (policy, now)) {
             self.remove_if(key.hash, |page| freed > 0 && is_last(page));
             return false;

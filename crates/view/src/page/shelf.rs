@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use arc_swap::ArcSwapOption;
 use tributary_schema::Cache;
 
-use crate::published::Published;
+use crate::cache::published::Published;
 use crate::resident::log_residency;
 
 pub struct Shelf {

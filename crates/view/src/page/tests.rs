@@ -8,11 +8,11 @@ use tributary_schema::Catalog;
 use tributary_value::{Row, SqlResult, wire};
 
 use super::*;
-use crate::costs::Price;
+use crate::cache::published::{CacheHandle, Published};
 use crate::dataflow::Sources;
 use crate::dataflow::tests::{Model, argument, for_each_query_and_seed, is_ordered, write};
+use crate::keep::costs::Price;
 use crate::program::Machine;
-use crate::published::{CacheHandle, Published};
 use crate::render::{ROW_HEADER, end_row, render_table};
 use crate::request::At;
 

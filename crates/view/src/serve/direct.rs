@@ -2,7 +2,7 @@
 //!
 //! If a key's sources are all at hand, in this node's mirrors and replicas, its program takes less than asking its owner
 //! would, or sharing the fill. So it is written straight into the reply, which may be kept as a page. If a few source keys
-//! are elsewhere, a [busy](crate::thrift) node fetches those in one call, and runs the program again.
+//! are elsewhere, a [busy](crate::keep::thrift) node fetches those in one call, and runs the program again.
 //!
 //! Whatever cannot be done so takes the general way, which also reports any error of the query's. So does each read that is to
 //! give its key a circuit, unless the node is busy.
@@ -22,17 +22,17 @@ use tributary_value::{Meter, SqlResult};
 
 use super::at_hand::{AtHand, Fetched};
 use super::filler::Filler;
-use crate::costs::{MOST_DIRECT_STEPS, Price, Saving, Took};
-use crate::keeping::Keeping;
+use crate::cache::published::Published;
+use crate::cache::tally::{Answer, Way};
+use crate::keep::Keeping;
+use crate::keep::costs::{MOST_DIRECT_STEPS, Price, Saving, Took};
+use crate::keep::policy::POPULAR;
 use crate::key::Key;
 use crate::page::{Doubted, Found, Made, patch};
-use crate::policy::POPULAR;
 use crate::program::{Machine, Table};
-use crate::published::Published;
 use crate::render::render_table;
 use crate::request::{At, Request, Served};
 use crate::settling::since;
-use crate::tally::{Answer, Way};
 
 /// About what it costs to leave the path of hits and queue for a turn, with the refusals and retries that come of it.
 const A_TURN: Duration = Duration::from_micros(40);

@@ -15,7 +15,7 @@ use tokio::sync::mpsc;
 use tokio::time::sleep;
 use tributary_host::{Address, Lane, Message, Request, Responder};
 
-use crate::keeping::Keeping;
+use crate::keep::Keeping;
 use crate::key::Key;
 
 const SPACING: Duration = Duration::from_millis(1);

@@ -25,15 +25,15 @@ use tributary_value::{Cause, SqlError, SqlResult, Value, meter};
 use super::budget::FillBudget;
 use super::commons::Commons;
 use super::together::{Part, Together};
-use crate::costs::{Saving, timed};
+use crate::cache::published::{CacheHandle, Published};
+use crate::cache::tally::Way;
 use crate::dataflow::shared::{Sharing, Subplans};
 use crate::dataflow::{Circuit, Page, Sources, count_read};
-use crate::keeping::Keeping;
+use crate::keep::Keeping;
+use crate::keep::costs::{Saving, timed};
 use crate::key::Key;
 use crate::program::Machine;
-use crate::published::{CacheHandle, Published};
 use crate::settling::since;
-use crate::tally::Way;
 
 /// One lookup has at most this many ranges, so that it is counted before more are read.
 const MOST_RANGES: usize = 4096;

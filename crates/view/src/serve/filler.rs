@@ -30,17 +30,17 @@ use tributary_shard::Worth;
 use tributary_value::{Row, SqlResult, SqlState, Value};
 
 use super::fill::{Evaluated, Evaluator, Order, Piece};
-use crate::costs::Saving;
+use crate::cache::published::CacheHandle;
+use crate::cache::tally::{Answer, Way};
 use crate::dataflow::Page;
-use crate::inbox::Candidate;
-use crate::keeping::Keeping;
+use crate::keep::Keeping;
+use crate::keep::costs::Saving;
+use crate::keep::policy::POPULAR;
 use crate::key::Key;
-use crate::policy::POPULAR;
-use crate::published::CacheHandle;
+use crate::maintain::inbox::Candidate;
 use crate::render::{Overrides, render};
 use crate::request::{At, Request, Served};
-use crate::resting::{LARGEST_SHARE, Resting, least_size};
-use crate::tally::{Answer, Way};
+use crate::resident::resting::{LARGEST_SHARE, Resting, least_size};
 
 /// How long an answer that is in demand outlasts its fill.
 const LINGER: Duration = Duration::from_millis(500);

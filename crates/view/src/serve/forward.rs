@@ -23,13 +23,13 @@ use tributary_value::{SqlError, SqlResult, SqlState, row};
 
 use super::direct::{Direct, Has, Read};
 use super::filler::{Filler, Standing};
-use crate::caches::Caches;
-use crate::keeping::Keeping;
+use crate::cache::Caches;
+use crate::cache::tally::{Answer, Way};
+use crate::keep::Keeping;
+use crate::keep::policy::POPULAR;
 use crate::key::Key;
-use crate::owners::{Handover, Home};
-use crate::policy::POPULAR;
 use crate::request::{At, Formats, Request, Served};
-use crate::tally::{Answer, Way};
+use crate::serve::owners::{Handover, Home};
 
 /// After this long, a reader stops waiting for a busy owner and fills the key itself.
 const PATIENCE: Duration = Duration::from_millis(250);

@@ -5,7 +5,7 @@
 //! [together](super::together), unless another reader is filling them, and each is kept only once doing
 //! without it has cost as much as keeping it does. Costly parts, and those that are resident but
 //! behind, are read like any other key. A list of cheap parts that keeps coming back, as the children
-//! of a popular page do, is also kept whole, and is then one hit. A [thrifty](crate::thrift) node fills
+//! of a popular page do, is also kept whole, and is then one hit. A [thrifty](crate::keep::thrift) node fills
 //! such a list directly, as one key.
 //!
 //! If the query has an order, each part's rows come with their ranks, and are merged by those.
@@ -19,16 +19,16 @@ use tributary_value::{Row, SqlResult, Value, sorted_distinct};
 
 use super::filler::Standing;
 use super::{Misses, Read};
-use crate::costs::Saving;
+use crate::cache::published::CacheHandle;
+use crate::cache::tally::{self, Answer};
 use crate::dataflow::shown_range;
-use crate::keeping::Keeping;
+use crate::keep::Keeping;
+use crate::keep::costs::Saving;
+use crate::keep::policy::POPULAR;
 use crate::key::Key;
-use crate::policy::POPULAR;
-use crate::published::CacheHandle;
 use crate::render::merge;
 use crate::request::{At, Formats, Request, Served};
 use crate::resident::Residents;
-use crate::tally::{self, Answer};
 
 /// A longer list is one key, since a single fill reads it in far fewer messages.
 const MOST_PARTS: usize = 100;

@@ -14,6 +14,7 @@ mod fill;
 mod filler;
 mod forward;
 mod list;
+mod owners;
 mod refill;
 mod together;
 
@@ -32,12 +33,12 @@ use self::filler::{Filler, Standing};
 use self::forward::{Forwarder, Owner, Unheard};
 pub use self::list::List;
 pub use self::refill::{Refilled, Refiller};
-use crate::caches::Caches;
-use crate::keeping::Keeping;
+use crate::cache::Caches;
+use crate::cache::published::Published;
+use crate::cache::tally::Answer;
+use crate::keep::Keeping;
 use crate::key::Key;
-use crate::published::Published;
 use crate::request::Request;
-use crate::tally::Answer;
 
 /// Decides where a read that missed is answered.
 pub struct Misses {

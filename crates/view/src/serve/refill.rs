@@ -14,11 +14,11 @@ use tributary_schema::KeyHash;
 use tributary_value::{SqlError, SqlResult, row};
 
 use super::filler::Filler;
-use crate::costs::Saving;
 use crate::dataflow::Page;
-use crate::keeping::Keeping;
+use crate::keep::Keeping;
+use crate::keep::costs::Saving;
 use crate::resident::Resident;
-use crate::resting::{LARGEST_SHARE, Resting, size_of_result};
+use crate::resident::resting::{LARGEST_SHARE, Resting, size_of_result};
 
 pub struct Refiller {
     keeping: Arc<Keeping>,

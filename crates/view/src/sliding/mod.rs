@@ -22,10 +22,10 @@ use tributary_value::{Row, SqlError, SqlResult, SqlState, Value};
 use self::finish::{Finished, Finisher};
 use self::spans::Spans;
 use crate::Views;
+use crate::cache::published::{CacheHandle, Slider};
+use crate::cache::tally::Answer;
 use crate::dataflow::shown_range;
-use crate::published::{CacheHandle, Slider};
 use crate::request::{Request, Served};
-use crate::tally::Answer;
 
 /// One read, on its way down the levels.
 pub struct Descent<'a> {

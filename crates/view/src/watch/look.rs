@@ -15,9 +15,9 @@ use tributary_value::{Row, SqlResult, SqlState, Value};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::course::is_straight;
-use crate::keeping::Keeping;
+use crate::cache::published::CacheHandle;
+use crate::keep::Keeping;
 use crate::key::Key;
-use crate::published::CacheHandle;
 use crate::render::{Overrides, render};
 use crate::request::{At, Formats, Request, Served};
 use crate::serve::{Evaluator, Order, Piece};

@@ -19,7 +19,7 @@ use tributary_value::{Row, SqlError, SqlResult, SqlState, Value, wire};
 use super::look::{Look, Sight, Steadiness};
 use super::mailbox::{Mailbox, News, TextKey, Topic, WatchId};
 use super::queue::{LaneId, Pace, Place, Queue};
-use crate::published::CacheHandle;
+use crate::cache::published::CacheHandle;
 
 const MOST_WATCHES: usize = 1_000_000;
 /// The source keys that are remembered, for one watched key and for all. One that has no room is touched by any

@@ -29,9 +29,9 @@ use super::look::{Looker, Sight};
 use super::mailbox::{Mailbox, TextKey, Topic, WatchId};
 use super::queue::Pace;
 use super::table::{Errand, Now, Successor, Table};
-use crate::caches::Caches;
-use crate::costs::Took;
-use crate::keeping::Keeping;
+use crate::cache::Caches;
+use crate::keep::Keeping;
+use crate::keep::costs::Took;
 
 /// That are under way at once, as they may have to wait for other nodes.
 const MOST_LOOKS: usize = 1024;

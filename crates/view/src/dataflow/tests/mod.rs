@@ -16,7 +16,7 @@ use tributary_value::{Expr, Row, Scope, SqlResult, SqlState, Type, Value, heap, 
 pub use self::model::Model;
 use super::{Circuit, Page, Sources};
 use crate::program::{Machine, Program};
-use crate::resting::Resting;
+use crate::resident::resting::Resting;
 
 const SEEDS: u64 = 6;
 const STEPS: usize = 40;

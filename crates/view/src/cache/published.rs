@@ -14,14 +14,14 @@ use tributary_host::Counter;
 use tributary_schema::{Cache, Clock, Operator, Plan, Query, Scan, Sliding, SourceId, SourceKind};
 use tributary_value::{Expr, SqlError, SqlState, Type, Value};
 
-use crate::costs::{FillCost, Upkeep};
+use crate::cache::oversized::{Oversized, REPORTED_FOR};
+use crate::cache::tally::Tally;
 use crate::dataflow::shared::{Sharing, Subplans};
+use crate::keep::costs::{FillCost, Upkeep};
+use crate::keep::thrift::Debt;
 use crate::key::Key;
-use crate::oversized::{Oversized, REPORTED_FOR};
 use crate::page::{Patterns, Shelves};
 use crate::program::Program;
-use crate::tally::Tally;
-use crate::thrift::Debt;
 
 /// How many keys of a cache are remembered as too wide. One that is forgotten costs a read to find out again.
 const REMEMBERED: usize = 1024;

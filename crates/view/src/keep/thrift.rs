@@ -13,7 +13,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use crate::parking::Quarter;
+use crate::resident::parking::Quarter;
 
 /// A node may spend this fraction of its threads' time,
 const NODES_SHARE: u32 = 50;
@@ -117,8 +117,9 @@ mod tests {
         let mut quarters = (0..).map(Quarter);
         let mut after = |seconds: usize, mille: u32| {
             let charge = |now| {
-                [(&busy, mille * 10), (&quiet, 5)]
-                    .map(|(cache, share)| thrift.charge(cache, Quarter::LENGTH * share / 10_000, now))
+                [(&busy, mille * 10), (&quiet, 5)].map(|(cache, share)| {
+                    thrift.charge(cache, Quarter::LENGTH * share / 10_000, now)
+                })
             };
             quarters.by_ref().take(4 * seconds).map(charge).fold([false; 2], |_, last| last)
         };

@@ -2,6 +2,11 @@
 //!
 //! Invariant: a cache has a handle only while all of its sources are published.
 
+pub mod oversized;
+pub mod published;
+pub mod stats;
+pub mod tally;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,9 +19,9 @@ use tributary_host::{Counter, Host, MetricName};
 use tributary_schema::{CacheId, Catalog, SourceId};
 use tributary_value::SqlState;
 
-use crate::oversized::TooLarge;
-use crate::published::{CacheHandle, Published};
-use crate::tally::{Tally, Way};
+use crate::cache::oversized::TooLarge;
+use crate::cache::published::{CacheHandle, Published};
+use crate::cache::tally::{Tally, Way};
 
 const HITS: (&str, &str) = ("tributary_cache_hits_total", "Reads answered by a resident result.");
 const MISSES: (&str, &str) =

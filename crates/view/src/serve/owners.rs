@@ -20,8 +20,8 @@ use tributary_epoch::{Amendment, Cluster, Membership, NodeId, NodeState};
 use tributary_value::{Value, key};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::cache::published::CacheHandle;
 use crate::key::Key;
-use crate::published::CacheHandle;
 
 /// If this many in a row are slow, a key has no owner.
 const STAND_INS: u64 = 3;

@@ -2,20 +2,24 @@
 //!
 //! Invariant: no answer depends on those choices.
 
+pub mod costs;
+pub mod policy;
+pub mod thrift;
+
 use std::sync::Arc;
 
 use tributary_epoch::{Cluster, Epoch};
 use tributary_host::Host;
 use tributary_shard::Shards;
 
+use crate::cache::published::Published;
 use crate::dataflow::shared::Subplans;
-use crate::inbox::Inbox;
+use crate::keep::policy::Policy;
+use crate::keep::thrift::Thrift;
+use crate::maintain::inbox::Inbox;
 use crate::page::Pages;
-use crate::parking::Quarter;
-use crate::policy::Policy;
-use crate::published::Published;
+use crate::resident::parking::Quarter;
 use crate::resident::{Resident, Residents};
-use crate::thrift::Thrift;
 
 /// What fills and the maintainer have in common: where results come from, where they are kept, who
 /// decides on that, and how a result gets from the one to the other.

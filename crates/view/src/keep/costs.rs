@@ -12,7 +12,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use tributary_value::meter;
 
-use crate::policy::POPULAR;
+use crate::keep::policy::POPULAR;
 
 /// Of the meter's, for a direct fill: some thousands of rows, or two milliseconds of expressions.
 pub const MOST_DIRECT_STEPS: u64 = 1 << 21;

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tributary_epoch::{Cluster, Epoch};
 use tributary_host::{Host, Lane, Message, Request};
 
-use crate::inbox::Inbox;
+use crate::maintain::inbox::Inbox;
 
 /// A node that is silent for this long is about to count as down.
 const PATIENCE: Duration = Duration::from_secs(1);

@@ -19,7 +19,7 @@ use rustc_hash::FxBuildHasher;
 use tributary_epoch::Epoch;
 use tributary_schema::{KeyHash, SourceId};
 
-use crate::history::{History, Step, Version};
+use crate::resident::history::{History, Step, Version};
 
 /// Of two keys with one of these, only one can have a cell.
 pub type CellId = (SourceId, KeyHash);

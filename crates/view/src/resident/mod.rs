@@ -3,6 +3,11 @@
 //! A hit takes no lock and waits for nothing. Invariant: every result in the table that is not parked is
 //! exact at every epoch from its first version to `done`, to within the steps that maintenance took.
 
+pub mod cells;
+pub mod history;
+pub mod parking;
+pub mod resting;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64, AtomicUsize};
@@ -14,15 +19,15 @@ use tributary_epoch::Epoch;
 use tributary_schema::{Cache, KeyHash};
 use tributary_value::{SqlError, SqlResult, row};
 
-use crate::cells::{Cells, Content};
+use crate::cache::published::CacheHandle;
 use crate::dataflow::Page;
-use crate::history::History;
+use crate::keep::policy::{Popularity, Tick};
 use crate::key::Key;
-use crate::parking::{Parking, Quarter};
-use crate::policy::{Popularity, Tick};
-use crate::published::CacheHandle;
 use crate::render::{Overrides, render};
 use crate::request::{Formats, Request, Served};
+use crate::resident::cells::{Cells, Content};
+use crate::resident::history::History;
+use crate::resident::parking::{Parking, Quarter};
 
 /// A result that is read this often keeps its reply, ready to copy.
 pub const HOT: u8 = 24;

@@ -10,7 +10,7 @@ use tributary_epoch::{Cluster, NodeId};
 use tributary_host::{Host, Lane, Message, Request};
 use tributary_schema::CacheId;
 
-use crate::caches::{CacheStats, Caches};
+use crate::cache::{CacheStats, Caches};
 
 /// Without a busy node's figures, its keys would seem to have been evicted. So it is waited for until
 /// it is marked down, but not for as long as a statement may take.

@@ -13,13 +13,13 @@ use tributary_epoch::Epoch;
 use tributary_host::watch;
 use tributary_schema::KeyHash;
 
-use crate::costs::Saving;
+use crate::cache::published::CacheHandle;
 use crate::dataflow::Page;
+use crate::keep::costs::Saving;
 use crate::key::Key;
-use crate::parking::CaughtUp;
-use crate::published::CacheHandle;
 use crate::resident::Resident;
-use crate::resting::{LARGEST_SHARE, Resting, size_of_result};
+use crate::resident::parking::CaughtUp;
+use crate::resident::resting::{LARGEST_SHARE, Resting, size_of_result};
 
 /// How long a reader waits for a parked result, beyond what its job in the background is worth.
 const WAKE_PATIENCE: Duration = Duration::from_millis(20);

@@ -7,7 +7,7 @@
 //! are away, play no part: in a large cluster some node always is.
 //!
 //! [Pages](crate::page) and circuits have one budget, and are compared by that score. Whether there is time to build a circuit
-//! at all is [thrift's](crate::thrift) to say.
+//! at all is [thrift's](crate::keep::thrift) to say.
 //!
 //! Counts saturate, so the hottest keys are read without writing to shared memory, and all are
 //! halved from time to time. A key that was hot would outlast many halvings, so a result's count
@@ -17,9 +17,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicUsize};
 use std::time::Duration;
 
-use crate::costs::{FillCost, Price, Saving, Slowness, Took};
-use crate::published::Published;
-use crate::resting::RESULT_OVERHEAD;
+use crate::cache::published::Published;
+use crate::keep::costs::{FillCost, Price, Saving, Slowness, Took};
+use crate::resident::resting::RESULT_OVERHEAD;
 
 /// A key that has been read this often of late is surely hot, and no accident of the sketch.
 pub const POPULAR: u8 = 8;
