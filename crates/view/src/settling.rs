@@ -6,17 +6,22 @@
 use bytes::BytesMut;
 use tributary_epoch::{Epoch, Unreachable};
 use tributary_host::Bug;
+use tributary_schema::{KeyHash, SourceId};
 
 use crate::cache::published::Published;
 use crate::keep::Keeping;
-use crate::program::Reads;
 use crate::{At, Request, Served, Views};
 
-/// From when a program's rows at `epoch` are known to have been the same, as far as that spares them being held.
+/// From when a fill's rows at `epoch` are known to have been the same, as far as that spares them being held.
 ///
-/// A program's rows depend only on the keys that it read. So at any epoch at which those were the same, it would
+/// They depend only on the `keys` that it read. So at any epoch at which those were the same, it would
 /// have read the same keys, and made the same rows.
-pub fn since(keeping: &Keeping, cache: &Published, reads: &Reads, epoch: Epoch) -> Epoch {
+pub fn since(
+    keeping: &Keeping,
+    cache: &Published,
+    keys: impl Iterator<Item = (SourceId, KeyHash)>,
+    epoch: Epoch,
+) -> Epoch {
     let Keeping { host, cluster, .. } = keeping;
     if host.has_bug(Bug::FillHidesChange) {
         return cache.published;
@@ -24,10 +29,10 @@ pub fn since(keeping: &Keeping, cache: &Published, reads: &Reads, epoch: Epoch) 
     if cluster.has_settled(epoch) || epoch > cluster.newest() {
         return epoch;
     }
-    let touches = reads.keys.iter().map(|(source, hash)| cluster.last_touch(*source, *hash));
+    let touches = keys.map(|(source, hash)| cluster.last_touch(source, hash));
     let changed = touches.fold(cache.published, Epoch::max);
     match keeping.has_sources_of(cache) {
-        true => changed.max(cluster.schema().epoch).min(epoch),
+        true => changed.max(Epoch(cluster.schema().catalog.since)).min(epoch),
         false => epoch,
     }
 }

@@ -25,7 +25,7 @@ use tributary_value::SqlState;
 use super::Maintainer;
 use super::changes::{Backlog, Upqueries, Weight};
 use super::inventory::Held;
-use super::job::{Job, JobResult, Turns, Update, run_all};
+use super::job::{AROUND_A_JOB, Job, JobResult, Turns, Update, run_all};
 use super::step::{Arrival, Arrivals, Work, Works};
 use super::tables::Slot;
 use crate::config::Thresholds;
@@ -468,7 +468,8 @@ impl Maintainer {
         }
         self.inventory.charge(slot, price, is_typical.then_some(rows));
         let is_idle = update.as_ref().is_ok_and(|it| it.page.is_none());
-        let time = price.time() * if is_idle { IDLE_STEP } else { 1 };
+        let time =
+            if is_idle { (price.time() + AROUND_A_JOB.time()) * IDLE_STEP } else { price.time() };
         self.keeping.thrift.charge(&resident.cache.debt, time, self.keeping.residents.quarter());
         if let Err(error) = &update
             && error.state == SqlState::INTERNAL_ERROR

@@ -31,7 +31,7 @@ use futures::FutureExt;
 use tributary_schema::{Operator, Plan};
 use tributary_value::{SqlResult, Value};
 
-pub use self::machine::{Machine, Reads, Table};
+pub use self::machine::{Machine, Table};
 use self::read::Crowded;
 use self::steps::{Body, Step};
 use crate::dataflow::{Sources, calls_for_checking, starts_checked};

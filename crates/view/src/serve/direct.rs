@@ -276,7 +276,7 @@ impl Direct {
         let outcome = table.inspect_err(|_| out.truncate(start)).map(|table| {
             [&self.fills, &cache.fills].into_iter().for_each(Counter::increment);
             let (price, rows) = (cache.fill_cost.record_direct(took), table.rows as u64);
-            let since = since(&self.keeping, cache, table.reads, epoch);
+            let since = since(&self.keeping, cache, table.reads.keys.iter().copied(), epoch);
             let (served, reply) = (Served { epoch, since, rows }, &out[start..]);
             let (saving, holds) = (Saving::of_program(price), sources.into_holds());
             self.keep(read, has, Made { served, table: &table, reply, saving, holds }, price);

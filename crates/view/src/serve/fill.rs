@@ -6,6 +6,7 @@
 //! that only runs its [program](crate::program), which builds no state.
 
 use std::future::poll_fn;
+use std::iter::once_with;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -183,13 +184,25 @@ impl Piece<'_> {
         let plan = &cache.definition.plan;
         if self.has_state {
             let opening = Circuit::open(plan, self.args, sources);
-            return opening.map_ok(move |(circuit, page)| (Some(circuit), page, epoch)).boxed();
+            let opened = move |(circuit, page): (Circuit, Page)| {
+                // A circuit does not say which source each of its keys is of.
+                let in_any = |hash| cache.definition.sources.iter().map(move |it| (*it, hash));
+                let keys = once_with(|| circuit.keys(plan, self.args)).flatten().flat_map(in_any);
+                let since = since(keeping, cache, keys.chain(page.cells(plan)), epoch);
+                (Some(circuit), page, since)
+            };
+            return opening.map_ok(opened).boxed();
         }
         Box::pin(async move {
             let mut machine = Machine::take();
             let table = cache.program.run(&mut machine, (plan, self.args), sources).await;
-            let opened = table
-                .and_then(|it| Ok((None, it.to_page()?, since(keeping, cache, it.reads, epoch))));
+            let opened = table.and_then(|it| {
+                Ok((
+                    None,
+                    it.to_page()?,
+                    since(keeping, cache, it.reads.keys.iter().copied(), epoch),
+                ))
+            });
             machine.put_back();
             opened
         })
