@@ -25,23 +25,47 @@ const KEPT_BLOCKS: usize = 64;
 /// Wraps the process's allocator. It keeps nothing but on threads that ask it to [`recycle`].
 pub struct Recycling<A>(pub A);
 
-/// A kept block begins with the address of the one below it.
+/// The blocks of one class that a thread keeps. They are not linked through themselves, since to read a link from
+/// one that is cold would stall whoever asks for it.
 struct Stack {
-    top: Cell<*mut u8>,
-    /// How many more it may take.
-    room: Cell<usize>,
+    height: Cell<u32>,
+    most: Cell<u32>,
+    blocks: [Cell<*mut u8>; KEPT_BLOCKS],
+}
+
+impl Stack {
+    const fn new() -> Stack {
+        let blocks = [const { Cell::new(null_mut()) }; KEPT_BLOCKS];
+        Stack { height: Cell::new(0), most: Cell::new(0), blocks }
+    }
+
+    #[inline]
+    fn pop(&self) -> Option<*mut u8> {
+        self.height.set(self.height.get().checked_sub(1)?);
+        Some(self.blocks[self.height.get() as usize % KEPT_BLOCKS].get())
+    }
+
+    /// Returns whether there was room.
+    #[inline]
+    fn push(&self, block: *mut u8) -> bool {
+        let has_room = self.height.get() < self.most.get();
+        if has_room {
+            self.blocks[self.height.replace(self.height.get() + 1) as usize % KEPT_BLOCKS]
+                .set(block);
+        }
+        has_room
+    }
 }
 
 thread_local! {
-    static STACKS: [Stack; CLASSES] =
-        const { [const { Stack { top: Cell::new(null_mut()), room: Cell::new(0) } }; CLASSES] };
+    static STACKS: [Stack; CLASSES] = const { [const { Stack::new() }; CLASSES] };
 }
 
 /// To be called once by a thread. What it keeps is never freed, unless it [`stop`]s before it ends.
 pub fn recycle() {
     STACKS.with(|stacks| {
         for (class, size) in (ALIGN..=LARGEST).step_by(ALIGN).map(class_of) {
-            stacks[class].room.set((KEPT_BYTES / size).min(KEPT_BLOCKS));
+            stacks[class].most.set((KEPT_BYTES / size).min(KEPT_BLOCKS) as u32);
         }
     });
 }
@@ -54,16 +78,11 @@ pub(crate) fn stop() {
             let Some((class, whole)) = Layout::array::<u8>(size).ok().and_then(classify) else {
                 continue;
             };
-            stacks[class].room.set(0);
-            let mut block = stacks[class].top.replace(null_mut());
-            while !block.is_null() {
+            stacks[class].most.set(0);
+            while let Some(block) = stacks[class].pop() {
                 // SAFETY: the block was on this stack alone, and has the layout of its class. With no
                 // room on the stack, it goes to the inner allocator.
-                unsafe {
-                    let below = block.cast::<*mut u8>().read();
-                    std::alloc::dealloc(block, whole);
-                    block = below;
-                }
+                unsafe { std::alloc::dealloc(block, whole) };
             }
         }
     });
@@ -97,15 +116,7 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for Recycling<A> {
     #[inline(never)]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let Some((class, whole)) = classify(layout) else { return unsafe { self.0.alloc(layout) } };
-        STACKS.with(|stacks| {
-            let (stack, block) = (&stacks[class], stacks[class].top.get());
-            if block.is_null() {
-                return unsafe { self.0.alloc(whole) };
-            }
-            stack.top.set(unsafe { block.cast::<*mut u8>().read() });
-            stack.room.set(stack.room.get() + 1);
-            block
-        })
+        STACKS.with(|stacks| stacks[class].pop()).unwrap_or_else(|| unsafe { self.0.alloc(whole) })
     }
 
     #[inline(never)]
@@ -113,14 +124,9 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for Recycling<A> {
         let Some((class, whole)) = classify(layout) else {
             return unsafe { self.0.dealloc(block, layout) };
         };
-        STACKS.with(|stacks| {
-            let stack = &stacks[class];
-            if stack.room.get() == 0 {
-                return unsafe { self.0.dealloc(block, whole) };
-            }
-            unsafe { block.cast::<*mut u8>().write(stack.top.replace(block)) };
-            stack.room.set(stack.room.get() - 1);
-        });
+        if !STACKS.with(|stacks| stacks[class].push(block)) {
+            unsafe { self.0.dealloc(block, whole) };
+        }
     }
 
     #[inline(never)]

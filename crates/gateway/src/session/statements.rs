@@ -26,6 +26,8 @@ use crate::prepared::Prepared;
 const MAX_NAMED_BYTES: usize = 128 << 20;
 /// What a name takes beside its bytes.
 const ENTRY_BYTES: usize = 128;
+/// They take four lines of the processor's cache.
+const AT_HAND: usize = 8;
 /// Parsing more than this would hold up the other connections of a thread.
 const INLINE_PARSE_BYTES: usize = 32 << 10;
 
@@ -37,15 +39,21 @@ pub struct Held(pub Arc<Prepared>);
 /// mapped page, which makes a vectorised `memcmp` of it take a hundred times as long.
 pub type Name = SmallVec<[u8; 24]>;
 
-struct Entry {
-    held: Arc<Held>,
-    /// The same statement, if it matches a cache. A hit then has one cold line less to wait for.
-    cached_read: Option<Arc<Prepared>>,
+/// A name that is short enough, and then zeros, which no name has.
+type ShortName = [u8; 24];
+
+fn shortened(name: &[u8]) -> Option<ShortName> {
+    let mut short = ShortName::default();
+    short.get_mut(..name.len())?.copy_from_slice(name);
+    Some(short)
 }
 
 #[derive(Default)]
 pub struct Named {
-    statements: FxHashMap<Name, Entry>,
+    statements: FxHashMap<Name, Arc<Held>>,
+    /// The first few of those that were run as cached reads. They come into the processor's cache with their session,
+    /// where each look into the table would miss it three times over.
+    at_hand: [Option<(ShortName, Arc<Prepared>)>; AT_HAND],
     bytes: usize,
     /// Of the names and their entries. Each statement has a claim of its own.
     own_bytes: usize,
@@ -58,22 +66,36 @@ pub struct Named {
 
 impl Named {
     fn get(&self, name: &[u8]) -> SqlResult<&Arc<Held>> {
-        self.statements.get(name).map(|it| &it.held).ok_or_else(|| no_such_statement(name))
+        self.statements.get(name).ok_or_else(|| no_such_statement(name))
     }
 
     /// For a `Bind`: the statement, if it matches a cache. It may be of an older catalog.
     #[inline]
     pub fn cached_read(&mut self, name: &[u8]) -> Option<&Arc<Prepared>> {
         self.is_fresh &= name.is_empty();
-        self.statements.get(name)?.cached_read.as_ref()
+        if let Some(place) = self.place_at_hand(name) {
+            return self.at_hand[place].as_ref().map(|(_, prepared)| prepared);
+        }
+        let prepared = Some(&self.statements.get(name)?.0).filter(|it| it.matches_a_cache())?;
+        if let Some(short) = shortened(name).filter(|_| !name.is_empty())
+            && let Some(free) = self.at_hand.iter_mut().find(|it| it.is_none())
+        {
+            *free = Some((short, prepared.clone()));
+        }
+        Some(prepared)
+    }
+
+    #[inline]
+    fn place_at_hand(&self, name: &[u8]) -> Option<usize> {
+        let short = shortened(name)?;
+        self.at_hand.iter().position(|it| it.as_ref().is_some_and(|(name, _)| *name == short))
     }
 
     fn insert(&mut self, name: &[u8], prepared: Arc<Prepared>) {
         self.remove(name);
         self.bytes += name.len() + prepared.weight();
         self.own_bytes += name.len() + ENTRY_BYTES;
-        let cached_read = prepared.matches_a_cache().then(|| prepared.clone());
-        self.statements.insert(name.into(), Entry { held: Arc::new(Held(prepared)), cached_read });
+        self.statements.insert(name.into(), Arc::new(Held(prepared)));
     }
 
     /// Only the empty name may be given again without being freed first.
@@ -111,7 +133,7 @@ impl Named {
     /// Leaves the unnamed statement, which may be the one that asked for this.
     pub fn clear(&mut self) {
         if let Some(unnamed) = std::mem::take(self).statements.get(&b""[..]) {
-            self.insert(b"", unnamed.held.0.clone());
+            self.insert(b"", unnamed.0.clone());
         }
     }
 
@@ -127,7 +149,10 @@ impl Named {
     }
 
     pub fn remove(&mut self, name: &[u8]) -> bool {
-        let Some(Entry { held, .. }) = self.statements.remove(name) else { return false };
+        let Some(held) = self.statements.remove(name) else { return false };
+        if let Some(place) = self.place_at_hand(name) {
+            self.at_hand[place] = None;
+        }
         self.bytes -= name.len() + held.0.weight();
         self.own_bytes -= name.len() + ENTRY_BYTES;
         _ = self.claim.resize(self.own_bytes);

@@ -216,7 +216,7 @@ impl Protocol {
         if self.session.blocks.is_open() {
             return Box::pin(self.sync()).await;
         }
-        self.ready();
+        self.say_ready();
         Ok(())
     }
 

@@ -114,19 +114,14 @@ impl Worker {
         self.timers.fire(workers.started + Duration::from_nanos(now));
     }
 
-    /// Also starts to fetch the [`footprint`] of the one after it, and its own if it `is_first` of its round.
     fn next_in_line(&self, is_first: bool) -> Option<Task> {
         let mut queue = self.queue.lock();
-        let task = queue.next_in_line()?;
-        // In a long line even the way to a footprint has gone cold, so each step of it is fetched a turn earlier.
-        let mut coming = queue.coming().map(Task::metadata);
-        let [next, second, third] = std::array::from_fn(|_| coming.next());
-        third.inspect(|it| footprint::fetch_now(*it));
-        second.and_then(|it| it.footprint.as_deref()).inspect(|it| footprint::fetch_now(*it));
-        for affinity in [is_first.then(|| task.metadata()), next].into_iter().flatten() {
-            affinity.footprint.as_ref().inspect(|it| it.fetch());
-        }
-        Some(task)
+        queue.next_in_line().inspect(|task| fetch_ahead(task, is_first, queue.coming()))
+    }
+
+    fn next_in_progress(&self, is_first: bool) -> Option<Task> {
+        let queue = &mut self.queue.lock().in_progress;
+        queue.pop_front().inspect(|task| fetch_ahead(task, is_first, queue.iter()))
     }
 
     fn fall_asleep(&self) -> bool {
@@ -134,6 +129,18 @@ impl Worker {
         self.signs.is_asleep.store(queue.is_empty(), Relaxed);
         queue.is_empty()
     }
+}
+
+/// Before a `task` runs: starts to fetch the [`footprint`] of the one after it, and its own if it `is_first` of its turn.
+fn fetch_ahead<'a>(task: &Task, is_first: bool, coming: impl Iterator<Item = &'a Task>) {
+    // In a long line even the way to a footprint has gone cold, so each step of it is fetched a turn earlier.
+    let mut coming = coming.map(Task::metadata);
+    let [next, second, third] = std::array::from_fn(|_| coming.next());
+    for affinity in [is_first.then(|| task.metadata()), next].into_iter().flatten() {
+        affinity.footprint.as_ref().inspect(|it| it.fetch());
+    }
+    second.and_then(|it| it.footprint.as_deref()).inspect(|it| footprint::fetch_now(*it));
+    third.inspect(|it| footprint::fetch_now(*it));
 }
 
 /// A worker's thread.
@@ -205,7 +212,7 @@ impl Thread<'_> {
         let duty = |_| worker.queue.lock().duties.pop_front();
         let (now, _) = self.turn(duty, duties, started, SHARE).await;
         let share = |now: u64| (now - started) / LINE_ONE_IN;
-        let in_progress = |_| worker.queue.lock().in_progress.pop_front();
+        let in_progress = |turn| worker.next_in_progress(turn == 0);
         let (now, is_through) = self.turn(in_progress, 0, now, share(now).max(SHARE)).await;
         let request = |turn| (turn < in_line).then(|| worker.next_in_line(turn == 0)).flatten();
         self.turn(request, 0, now, share(now).max(if is_through { SHARE } else { 0 })).await;
