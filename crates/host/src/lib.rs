@@ -73,7 +73,7 @@ trait Transport: Send + Sync + 'static {
     fn connect(&self, host: &Host, link: Arc<link::Link>);
     fn spawn(&self, task: BoxFuture<'static, ()>);
     fn threads(&self) -> usize;
-    fn spawn_dedicated(&self, name: &str, task: BoxFuture<'static, ()>);
+    fn spawn_dedicated(&self, name: &str, is_brief: bool, task: BoxFuture<'static, ()>);
     fn spawn_punctual(&self, task: BoxFuture<'static, ()>);
     /// Whether there can be a thread for [`Transport::spawn_apart`].
     fn may_set_apart(&self) -> bool {
@@ -173,7 +173,12 @@ impl Host {
     /// Starts a loop that may block on the disk: on a thread of its own in production, and as a
     /// plain task in simulation.
     pub fn spawn_dedicated(&self, name: &str, task: impl Future<Output = ()> + Send + 'static) {
-        self.0.transport.spawn_dedicated(name, Box::pin(task));
+        self.0.transport.spawn_dedicated(name, false, Box::pin(task));
+    }
+
+    /// The same for a loop that mostly waits for the disk. Its thread interrupts a busy worker whenever it wakes.
+    pub fn spawn_brief(&self, name: &str, task: impl Future<Output = ()> + Send + 'static) {
+        self.0.transport.spawn_dedicated(name, true, Box::pin(task));
     }
 
     /// Starts a task that must not wait for others, however busy the node is. In production such tasks share

@@ -198,11 +198,14 @@ impl Transport for Tcp {
         self.workers.map_or_else(|| self.runtime.metrics().num_workers(), Workers::count)
     }
 
-    fn spawn_dedicated(&self, name: &str, task: BoxFuture<'static, ()>) {
+    fn spawn_dedicated(&self, name: &str, is_brief: bool, task: BoxFuture<'static, ()>) {
         let runtime = self.runtime.clone();
         let thread = std::thread::Builder::new().name(name.into());
         let run = move || {
             crate::workers::use_any_core();
+            if is_brief {
+                crate::workers::interrupt_workers();
+            }
             crate::recycling::recycle();
             runtime.block_on(task);
         };

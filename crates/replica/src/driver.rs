@@ -162,9 +162,8 @@ pub fn start(host: Host, store: Arc<dyn Store>, log: Arc<dyn Log>, options: Opti
     node.host.spawn_control(async move {
         driving.supervise(driver.run(event_receiver, packet_receiver)).await
     });
-    node.host.spawn_dedicated("log", async move {
-        writing.supervise(write_log(&writing, writes)).await
-    });
+    node.host
+        .spawn_brief("log", async move { writing.supervise(write_log(&writing, writes)).await });
     node
 }
 

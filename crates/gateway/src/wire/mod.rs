@@ -228,21 +228,23 @@ async fn converse(
         }
         let taken = protocol.answer_hit(&input, size);
         statements += usize::from(is_statement || taken.is_some());
-        let length = taken.as_ref().map_or(size, |(length, _)| *length);
         // Each box is memory that the core has just used for another, where the connection's own would be cold.
-        match taken {
-            Some((_, None)) => {}
-            Some((_, Some(waiting))) => {
-                Box::pin(finish(stream, protocol, &canceller, waiting)).await?
+        if let Some((length, waiting)) = taken {
+            input.advance(length);
+            if let Some(waiting) = waiting {
+                spare::give(Use::Input, &mut input);
+                Box::pin(finish(stream, protocol, &canceller, waiting)).await?;
             }
-            None if protocol.handle_at_once(tag, body) => {}
-            None => Box::pin(handle(stream, protocol, &canceller, &input, size)).await?,
+        } else {
+            if !protocol.handle_at_once(tag, body) {
+                Box::pin(handle(stream, protocol, &canceller, &input, size)).await?;
+            }
+            input.advance(size);
         }
         if protocol.is_copying_in() != is_loading {
             is_loading = !is_loading;
             canceller.hang_up.get().inspect(|it| it.set_loading(is_loading));
         }
-        input.advance(length);
         if protocol.sendable().len() >= SEND_BYTES {
             Box::pin(send(stream, protocol)).await?;
             tokio::task::yield_now().await;

@@ -314,7 +314,7 @@ impl Transport for Memory {
         tokio::runtime::Handle::current().metrics().num_workers()
     }
 
-    fn spawn_dedicated(&self, _name: &str, task: BoxFuture<'static, ()>) {
+    fn spawn_dedicated(&self, _name: &str, _is_brief: bool, task: BoxFuture<'static, ()>) {
         self.spawn(task);
     }
 
