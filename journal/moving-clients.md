@@ -13,6 +13,22 @@ No design inside the cluster helps those clients, since their requests wait in t
 - **The error follows the reply by 20 ms,** or answers the next request if that comes sooner. A pool that watches or tests its connections finds it by itself. The node then reads and ignores whatever still comes, for a second. To close on unread data would reset the connection, and could lose that reply.
 - **`/weight` needs no port of its own.** HAProxy's agent check reads one line and ignores words that it does not know, so the status line is `200 75%`.
 
+## What it gained
+
+Three nodes of one core take 21,000 requests a second on 768 connections, from the lean generator, which reconnects to any ready node. One is slowed from the eighth second on.
+This is a count's p99 over **all** clients, in ms. Each row is one run on a very busy machine, where the p99 before the slowing was 21 to 53.
+
+| the slow node | | its first 9 s | the next 10 | the next 12 | connections moved, of 256 |
+| --- | --- | --- | --- | --- | --- |
+| is stopped for 66 ms in every 100 | without | 85 | 85 | 92 | |
+| | with | 93 | 44 | **6.9** | 132 |
+| shares its core with four busy loops | without | 380 | 292 | 275 | |
+| | with | 232 | 165 | **85** | all |
+
+No answer was wrong or stale, and the other two nodes ended no connection. With the busy loops the p50 was 45 ms in the middle period, against 1.6 without, **for a reason that was not found.** The two other nodes, or the generator's one core, may have been full.
+
+`tests/clients/run balancing` runs the recipe with HAProxy 2.6, psycopg's pool and SQLAlchemy's. The stalling node is empty, but for an open transaction, in about 15 s.
+
 ## Doing no harm by default
 
 An ended connection is an error for a client that does not retry, and a node that is not ready can be an outage. So each of these has a guard, and none needs a flag:
@@ -40,3 +56,11 @@ Any other subset needs `--no-balancing`.
 - The error first left in one packet with the reply, to be found soonest. libpq then took it for a notice, and failed the next statement with no code. The benchmark's lean client would have taken it for the outcome of the statement before.
 - Any peer whose requests waited a third as long was taken to have room. But clients that wait for each reply meet mostly the start of a stall, so of two nodes that stalled alike, the empty one could seem three times as quick.
   That failed one run of the test in 21. A peer whose own wait is long must now be ten times as quick.
+
+## What is left
+
+- It has not been run on real machines.
+- In front of a PostgreSQL a node fails `/readyz`, but ends no connection, since that needs to know that the session holds nothing there.
+- A node whose clients have a backlog stays overloaded until that is worked off, and so moves more than it must.
+- Clients come back only as their pools renew connections.
+- Other pools, such as HikariCP, pgx's and node-postgres's, were not tried. The last ends its process on an idle connection's error unless it has a handler, as at any restart.

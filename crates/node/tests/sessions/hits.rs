@@ -176,3 +176,23 @@ async fn add_cache_node(network: &Network, address: &str) -> Node {
     let (store, log) = (Arc::new(MemoryStore::new()), Arc::new(MemoryLog::new()));
     host.run(Node::start(host.clone(), store, log, config)).await.unwrap().unwrap()
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_name_that_is_given_again_means_its_new_statement() {
+    let (_network, _nodes, _node, mut client) = client_of_a_cache_node(15).await;
+    let sums = "CREATE CACHE sums AS SELECT sum(voter) FROM votes WHERE thread = $1";
+    assert_eq!(state_of(&mut client, sums).await, "");
+    for (old, new) in [("4", "sum(voter)"), ("10", "count(*)"), ("4", "count(*)")] {
+        for _ in 0..3 {
+            client.write_all(&request_for(4)).await.unwrap();
+            assert_eq!(&reply(&mut client).await[1].1[6..], old);
+        }
+        send(&mut client, b'C', "Ss\0").await;
+        client.write_all(&request_for(4)).await.unwrap();
+        assert!(reply(&mut client).await[1].1.contains("26000"));
+        send(&mut client, b'P', &format!("s\0SELECT {new} FROM votes WHERE thread = $1\0\0\0"))
+            .await;
+        send(&mut client, b'S', "").await;
+        reply(&mut client).await;
+    }
+}
