@@ -67,3 +67,12 @@ With four of 15, in a flat tree and one run each, writes went from 49 ms at p50 
 - *Judging at the sequencer, from everyone's figures.* A root that stutters would have to commit its own verdict before it handed over.
 - *The share of a node's cores that other processes use.* It counts work at idle priority, which delays nobody.
 - *Time stolen from a virtual machine* is not read. It shows only as stalls, or as being behind.
+
+## Later: the median, and the root
+
+- **The standard is now the median record.** With [words](schedule.md), a node without a lease costs its clients little, so up to half may stand aside. On the rig all six stalling nodes of 17 are now found. Showing an epoch took 10 ms beside them, where it took 26, and 9 to 10 without them.
+  A second, milder verdict for leaving the roll alone was reasoned away: such a node would still lead and relay, and those delay writes as much.
+- **The root gets four times the standard, where others get twice.** On three crowded cores each root in turn was found late for its extra work, five times in 20 s.
+- **Giving up the lease at once was not built.** A write's validity rests on the time that the lease had left.
+- **The stalling cache node still misses on one seed of three.** Others' writes had a p99 of 15, **48** and 21 ms at a loss of 10%, and at most 16 at 33 and 66%. Changed keys had 3.2 to 4.2.
+  That seed stalls for 79, 30 and 16 ms, which the judge lets pass, and then for 98. Convicting on less would also convict a healthy node for one hiccup, so it was left.
