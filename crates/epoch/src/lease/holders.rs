@@ -62,6 +62,8 @@ struct Noted {
     until: Instant,
     /// The awaited whose leases are not running there.
     lapsed: NodeSet,
+    /// When the next of the others' ends, unless it is renewed.
+    next_lapse: Option<Instant>,
     settled: Epoch,
 }
 
@@ -226,13 +228,15 @@ impl Holders {
         // What was said of an earlier roll may be of a node that has been put back since.
         let mut lapsed =
             if number == self.number { roll.awaited.clone() } else { NodeSet::default() };
-        for (node, shown) in note.running {
+        let next_lapse = note.running.iter().map(|(.., left)| now + *left).min();
+        for (node, shown, _) in note.running {
             lapsed.remove(node);
             self.by_id.entry(node).and_modify(|holder| holder.shown = holder.shown.max(shown));
         }
         let settled =
             self.notes.get(&voter).map_or(roll.ready.epoch, |it| it.settled.max(roll.ready.epoch));
-        self.notes.insert(voter, Noted { number, until: now + note.left, lapsed, settled });
+        self.notes
+            .insert(voter, Noted { number, until: now + note.left, lapsed, next_lapse, settled });
         let mut known = Vec::from_iter(self.notes.values().map(|noted| noted.settled));
         known.sort_unstable();
         let of_most = known.into_iter().nth_back(self.voters.len() / 2);
@@ -308,6 +312,8 @@ impl Holders {
             Standing::StruckOff(_, end) => end,
             Standing::OnRoll => None,
         });
+        let lapses = self.notes.values().filter_map(|it| it.next_lapse);
+        let ends = ends.chain(lapses.filter(|it| *it > now && self.is_held_up()));
         ends.fold(now + if self.agreed < self.reached { INQUIRY } else { HEARTBEAT }, Instant::min)
     }
 }

@@ -66,8 +66,9 @@ pub(crate) struct Roll {
 pub(crate) struct Note {
     /// For how long a node that is not on the roll may still have a lease from this voter, or an earlier root's promise.
     pub left: Duration,
-    /// Those of the awaited that are worth a wait and whose leases are running, with the epoch that each shows.
-    pub running: Vec<(NodeId, Epoch)>,
+    /// Those of the awaited that are worth a wait and whose leases are running, with the epoch that each shows and
+    /// how long its lease has left.
+    pub running: Vec<(NodeId, Epoch, Duration)>,
     /// Those whose latest pleas say that they stand aside.
     pub aside: NodeSet,
 }
@@ -248,11 +249,11 @@ impl Register {
         if self.host.has_bug(Bug::LongLeaseTakenForShort) { LEASE } else { length }
     }
 
-    fn running(&self, roll: &Roll, now: Instant) -> Vec<(NodeId, Epoch)> {
+    fn running(&self, roll: &Roll, now: Instant) -> Vec<(NodeId, Epoch, Duration)> {
         let granted =
             roll.awaited.iter().filter_map(|node| self.entries.get(&node)?.granted.as_ref());
         let running = granted.filter(|(plea, at)| plea.is_worth_a_wait && now < *at + plea.length);
-        running.map(|(plea, _)| (plea.node, plea.shown)).collect()
+        running.map(|(plea, at)| (plea.node, plea.shown, *at + plea.length - now)).collect()
     }
 
     /// A roll counts only where Raft has the same voters. So a majority for a lease and one for a later
@@ -296,5 +297,48 @@ impl Register {
         let stuck = self.troubled.values().flat_map(|(plea, _)| &plea.stuck).copied().collect();
         let standard = Record::standard(self.records.values().map(|(record, _)| *record));
         Some(Extension { voters, granted, longest, present: present.collect(), stuck, standard })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tributary_host::memory::Network;
+
+    use super::*;
+
+    /// A new root has inherited epoch 9, and knows only that 7 is ready.
+    #[tokio::test(start_paused = true)]
+    async fn a_voter_answers_only_from_its_floor_on_and_for_its_own_seats() {
+        let (mut register, now) = (Register::new(Network::new(1).start("a:1")), Instant::now());
+        let voters = Vec::from(["a:1", "b:1", "c:1"].map(Address::new));
+        let ready = |epoch| Ready { epoch: Epoch(epoch), left: Duration::ZERO };
+        let (holders, awaited, leader, learners) = Default::default();
+        let seated = Status {
+            term: 2,
+            leader,
+            leading: false,
+            recovering: false,
+            voters: voters.clone(),
+            learners,
+        };
+        let promise = Promise { term: 2, voters: voters.clone(), ready: ready(9), length: RENEWAL };
+        let roll = Roll {
+            version: (2, 0),
+            voters,
+            holders,
+            floor: Epoch(9),
+            ready: ready(7),
+            awaited,
+            longest: LEASE,
+        };
+        assert!(!register.note_promise(&promise, &seated, now));
+        assert!(register.note(roll, &seated, now).is_some());
+        assert!(register.ground(Epoch(0), &seated, now).is_none());
+        assert!(register.note_promise(&promise, &seated, now));
+        assert_eq!(register.ground(Epoch(0), &seated, now).unwrap().ready.epoch, Epoch(9));
+
+        let moved = Status { voters: seated.voters[1..].into(), ..seated };
+        assert!(register.ground(Epoch(0), &moved, now).is_none());
+        assert!(!register.note_promise(&promise, &moved, now));
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 use tributary_epoch::Epoch;
-use tributary_host::memory::Conditions;
+use tributary_host::memory::{Conditions, Stalls};
 use tributary_host::{Address, Bug, Lane};
 use tributary_sim::{Fleet, Layout};
 use tributary_value::SqlState;
@@ -324,4 +324,18 @@ async fn writes_are_refused_once_nothing_has_settled_for_seconds() {
     fleet.network.heal();
     sleep(1000 * MS).await;
     assert_eq!(vote(2).await, Ok(()));
+}
+
+/// Its views are often late, and have a respite, so it has not reported done the epoch that a word lets it read.
+#[tokio::test(start_paused = true)]
+async fn a_search_starts_no_earlier_than_the_bound_of_a_word() {
+    let story = async |bug| {
+        let stage = stage(bug).await;
+        let (fleet, node) = (&stage.fleet, leaseless(&stage.fleet).await);
+        let stalls = Stalls { probability: 0.15, longest: 40 * MS, work: Duration::ZERO };
+        fleet.node(node).unwrap().cluster.ask_respite(Epoch(u64::MAX));
+        fleet.network.starve(&fleet.address(node), Some((Default::default(), stalls)));
+        faults(fleet, sleep(2800 * MS)).await
+    };
+    assert_needs(Bug::SearchIgnoresWord, story).await;
 }
