@@ -189,7 +189,7 @@ async fn a_name_that_is_given_again_means_its_new_statement() {
         }
         send(&mut client, b'C', "Ss\0").await;
         client.write_all(&request_for(4)).await.unwrap();
-        assert!(reply(&mut client).await[1].1.contains("26000"));
+        assert!(reply(&mut client).await[0].1.contains("26000"));
         send(&mut client, b'P', &format!("s\0SELECT {new} FROM votes WHERE thread = $1\0\0\0"))
             .await;
         send(&mut client, b'S', "").await;
