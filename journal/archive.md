@@ -49,3 +49,35 @@ A restore makes an ordinary backup of the moment, and loads that. So nothing new
 `node/tests/backup/archives.rs` runs transfers, writes in rounds, `TRUNCATE`, DDL and splits, while it kills nodes and the archive. A consumer checks every `before` against its copy, and the bank after every batch.
 Restores are compared with the consumer's copy. Forty seeds passed (`ARCHIVE_SEEDS=40`), with no fault found in the product. One test did show that a live archive could pass a small `--max-lag` between two moves of its bookmarks,
 which were ten seconds apart. They now also move after a quarter of that many bytes.
+
+Apache Flink 1.20.1 read `changes --table posts --rows-only` as `debezium-json`: 253,008 events of nine types of column. Its count, sums and distinct counts were those of the cluster. That was one run by hand, and no test repeats it.
+
+## Measured
+
+A development build, with its assertions. Three nodes of one thread and three shards shared three cores with the client and the archive, on a machine with a load of over 100. So only large differences mean anything.
+
+128 clients updated single rows of about 110 bytes, in three rounds of 8 s each way:
+
+| | writes a second | the nodes' CPU for a write, µs | p99, ms |
+| --- | --- | --- | --- |
+| no archive | 2,473, 2,421, 4,646 | 534, 488, 285 | 119, 162, 90 |
+| archiving | 4,467, 2,542, 2,994 | 338, 434, 356 | 83, 146, 124 |
+| the archive killed | 3,156, 4,101, 3,633 | 363, 303, 337 | 112, 105, 94 |
+
+The trail's cost is lost in that noise, and is not known. It is one more put for each entry, with both images of each row. The archive itself took 10 to 13 µs for a write. A write reached a consumer 108 ms after its reply (the median of 40, and 175 at worst).
+
+| single runs | 100,000 rows inserted while the archive was dead | a million more, and then a node killed |
+| --- | --- | --- |
+| the archive's CPU to catch up | 0.18 s | 1.8 s |
+| its peak memory | 68 MiB | 68 MiB |
+| `changes` from the start | 253,000 events in 1.1 s | 1,263,000 in 4.3 s |
+| `restore --until`, to before a `DELETE`, on one node | 200,000 rows in 2.3 s | 1,190,000 in 15.3 s |
+
+## What is left
+
+- One process reads every shard. At 1.8 µs a row in bulk, one core would about keep up with 600,000 writes a second, which is untried. Several archives could each take some of the shards, at the same cuts.
+- The archive holds a transaction in memory from its prepares to its commit, so a write of millions of rows takes that much.
+- No metric says how far behind an archive is, or that it has been dropped. Only its own log does.
+- The bookmarks' type (`Trail`) is not among the pinned ones yet.
+- Untested: a rebuilt sequencer or an accepted loss under an archive, and a backup that is taken while a `UNIQUE` is being added. Each has code: the first skips cuts that go back, the second makes a gap, and the third has the restore mend the claims.
+- The cost to writers, in a release build on a quiet machine.

@@ -80,11 +80,11 @@ fn measure(store: &dyn Store, range: &KeyRange) -> store::Result<Size> {
         return Ok(read);
     }
     let (first, end) = (place(&range.start), place(&range.end));
-    let sampled = match hashes > ENOUGH_HASHES {
+    // The disk also has what has been overwritten lately.
+    let bytes = match hashes > ENOUGH_HASHES {
         true => (whole.bytes as f64 * (end - first) as f64 / (last - first) as f64) as u64,
-        false => read.bytes,
+        false => read.bytes.max(store.approximate_bytes(std::slice::from_ref(range))),
     };
-    let bytes = sampled.max(store.approximate_bytes(std::slice::from_ref(range)));
     Ok(Size { bytes, rows: (bytes as f64 * read.rows as f64 / read.bytes as f64) as u64 })
 }
 

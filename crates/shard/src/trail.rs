@@ -187,6 +187,7 @@ pub struct Tail {
     shard: ShardId,
     /// All that this moment shows has been given.
     position: Position,
+    /// In order, as in a moment. A large write has thousands.
     committed: Vec<Position>,
     fetched: VecDeque<(Position, Piece)>,
     next: Spot,
@@ -258,7 +259,7 @@ impl Tail {
     fn pass(&mut self, at: Position, piece: Piece) -> Option<Vec<RowChanges>> {
         let changes = match piece {
             Piece::Written(changes) => Some(vec![changes]),
-            Piece::Prepared(_) if self.committed.contains(&at) => None,
+            Piece::Prepared(_) if self.committed.binary_search(&at).is_ok() => None,
             Piece::Prepared(changes) => {
                 self.prepared.entry(at).or_default().push(changes);
                 None
@@ -272,7 +273,9 @@ impl Tail {
     /// Gives the transactions that the moment shows ahead of their outcomes, one for each call, and then moves there.
     /// Their rows are locked until those outcomes, so they come after all else.
     fn arrive(&mut self, moment: &Moment) -> Option<Vec<RowChanges>> {
-        let shown = moment.committed.iter().find_map(|prepare| self.prepared.remove(prepare));
+        let is_shown = |prepare: &Position| moment.committed.binary_search(prepare).is_ok();
+        let shown = self.prepared.keys().copied().find(is_shown);
+        let shown = shown.and_then(|prepare| self.prepared.remove(&prepare));
         if shown.is_none() {
             (self.position, self.committed) = (moment.position, moment.committed.clone());
             let first = self.prepared.keys().next();

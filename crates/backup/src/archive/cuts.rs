@@ -60,12 +60,23 @@ pub struct NodeCut {
     pub drawn: Arc<BTreeMap<SequenceId, u64>>,
 }
 
+impl NodeCut {
+    fn bytes(&self) -> usize {
+        let committed = self.moments.iter().map(|(_, it)| size_of_val(&it.committed[..]));
+        let moments = size_of_val(&self.moments[..]) + committed.sum::<usize>();
+        size_of::<NodeCut>() + moments + 16 * self.drawn.len()
+    }
+}
+
 #[derive(Default)]
-struct Memory(VecDeque<(NodeCut, Arc<Catalog>)>);
+struct Memory {
+    cuts: VecDeque<(NodeCut, Arc<Catalog>)>,
+    bytes: usize,
+}
 
 impl Memory {
     fn note(&mut self, host: &Host, cluster: &Cluster) {
-        if self.0.back().is_some_and(|(last, _)| last.epoch == cluster.newest()) {
+        if self.cuts.back().is_some_and(|(last, _)| last.epoch == cluster.newest()) {
             return;
         }
         let State { epoch, shards, schema, drawn, .. } = cluster.state();
@@ -74,27 +85,28 @@ impl Memory {
             (shard, Moment { epoch, position: it.position, committed: it.committed() })
         });
         let cut = NodeCut { epoch, time: time as i64, moments: moments.collect(), drawn };
-        let bytes = size_of::<NodeCut>() + size_of_val(&cut.moments[..]) + 16 * cut.drawn.len();
-        while self.0.pop_back_if(|(last, _)| last.epoch >= epoch).is_some() {}
-        self.0.push_back((cut, schema.catalog.clone()));
-        if self.0.len() * bytes > KEPT_BYTES {
-            let (older, mut nth) = (self.0.len() / 2, 0..);
-            self.0.retain(|_| nth.next().is_some_and(|nth| nth >= older || nth % 2 == 0));
+        while self.cuts.pop_back_if(|(last, _)| last.epoch >= epoch).is_some() {}
+        self.bytes += cut.bytes();
+        self.cuts.push_back((cut, schema.catalog.clone()));
+        if self.bytes > KEPT_BYTES {
+            let (older, mut nth) = (self.cuts.len() / 2, 0..);
+            self.cuts.retain(|_| nth.next().is_some_and(|nth| nth >= older || nth % 2 == 0));
+            self.bytes = self.cuts.iter().map(|(cut, _)| cut.bytes()).sum();
         }
     }
 
     fn answer(&self, ask: AskCuts, membership: Arc<Membership>) -> Cuts {
         let first = match ask.after {
-            Some(after) => self.0.partition_point(|(it, _)| it.epoch <= after),
-            None => self.0.len() - 1,
+            Some(after) => self.cuts.partition_point(|(it, _)| it.epoch <= after),
+            None => self.cuts.len() - 1,
         };
-        let catalog = self.0.get(first).map(|(_, catalog)| catalog);
+        let catalog = self.cuts.get(first).map(|(_, catalog)| catalog);
         let is_alike =
             |it: &&(_, Arc<Catalog>)| catalog.is_some_and(|first| first.version == it.1.version);
-        let cuts = self.0.range(first..).take(MOST_IN_A_REPLY).take_while(is_alike);
+        let cuts = self.cuts.range(first..).take(MOST_IN_A_REPLY).take_while(is_alike);
         let cuts = Vec::from_iter(cuts.map(|(cut, _)| cut.clone()));
         Cuts {
-            has_more: first + cuts.len() < self.0.len(),
+            has_more: first + cuts.len() < self.cuts.len(),
             adjoins: first > 0,
             catalog: catalog.filter(|it| Some(it.version) != ask.catalog).cloned(),
             cuts,
@@ -114,7 +126,7 @@ pub fn serve(host: &Host, cluster: &Cluster, shards: &Shards) {
         }
         let mut memory = remembered.lock();
         // Not otherwise, or an archive that keeps up would get a cut for each of its questions.
-        if ask.after.is_none() || memory.0.is_empty() {
+        if ask.after.is_none() || memory.cuts.is_empty() {
             memory.note(&this, &asked);
         }
         responder.reply(Ok(memory.answer(ask, Arc::clone(&asked.membership()))));
