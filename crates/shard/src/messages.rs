@@ -16,8 +16,8 @@ use tributary_schema::{Definition, KeyHash, SourceId, Window};
 
 use crate::locks::wire::{Exchange, Heard, Pass};
 use crate::{
-    Extract, KeyChanges, KeyRange, Labelled, Locks, Page, PlaceChanges, Prepare, ReadClass,
-    ReadFailure, Request, Selection, Sieve, Target, TenancyId, WriteResult,
+    Abridged, Extract, KeyChanges, KeyRange, Labelled, Locks, Page, PlaceChanges, Prepare,
+    ReadClass, ReadFailure, Request, Selection, Sieve, Target, TenancyId, WriteResult,
 };
 
 /// How long a caller waits for the answer to a [`Read`] that is not bulky.
@@ -64,6 +64,7 @@ pub(crate) enum Question {
     Changes {
         span: Span,
         selection: Selection,
+        may_abridge: bool,
     },
     /// What `span` did to some ranges, whose limits count the changes of one entry.
     Places {
@@ -127,7 +128,7 @@ pub(crate) enum Answer {
     Index(Labelled),
     Scan(Page),
     Extract(Epoch, Extract),
-    Changes(Vec<KeyChanges>),
+    Changes(Abridged),
     Places(Vec<PlaceChanges>),
     Fence {
         applied: Position,

@@ -525,6 +525,14 @@ impl Selection {
     }
 }
 
+/// What a span changed of some keys, but for those that are cheaper to read again than to follow.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Abridged {
+    pub changes: Vec<KeyChanges>,
+    /// None of their changes is among the others.
+    pub left_out: Vec<(SourceId, KeyHash)>,
+}
+
 /// What a lookup reads.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Target {

@@ -9,7 +9,7 @@ use tributary_schema::{KeyHash, SourceId};
 
 use super::{Fetcher, ReadClass, ReadError};
 use crate::messages::{Answer, Question};
-use crate::{KeyChanges, Selection, Sieve};
+use crate::{Abridged, KeyChanges, Selection, Sieve};
 
 /// The size of a portion that needs no more time than any bulky read.
 pub(super) const USUAL_ROOM: usize = 8 << 20;
@@ -65,22 +65,18 @@ impl Trail {
     }
 }
 
-impl Answer {
-    pub(super) fn into_changes(self) -> Result<Vec<KeyChanges>, ReadError> {
-        let Answer::Changes(changes) = self else { return Err(ReadError::Unavailable) };
-        Ok(changes)
-    }
-}
-
 /// Pulls what `span` changed of `selection`, without looking at notices.
 pub(crate) async fn pull(
     fetcher: &Fetcher,
     span: &Span,
     selection: Selection,
-) -> Result<Vec<KeyChanges>, ReadError> {
-    let question = Question::Changes { span: span.clone(), selection };
-    let mut answers = fetcher.fetch([(span.shard, question)], ReadClass::Maintenance).await?;
-    answers.remove(0).into_changes()
+    may_abridge: bool,
+) -> Result<Abridged, ReadError> {
+    let question = Question::Changes { span: span.clone(), selection, may_abridge };
+    match fetcher.fetch([(span.shard, question)], ReadClass::Maintenance).await?.remove(0) {
+        Answer::Changes(pulled) => Ok(pulled),
+        _ => Err(ReadError::Unavailable),
+    }
 }
 
 /// See [`Shards::changed_keys`](super::Shards::changed_keys).

@@ -72,7 +72,7 @@ pub use self::transaction::Spools;
 use self::write::{Claims, Extra, Replacement, Writer};
 pub use self::write::{Commit, Held, Written};
 use crate::service::{self, Admission, Service};
-use crate::{KeyChanges, KeyRange, Op, Selection, Sieve};
+use crate::{Abridged, KeyChanges, KeyRange, Op, Selection, Sieve};
 
 /// Who a read is for, which decides how it is counted and whether it may be shed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -250,12 +250,21 @@ impl Shards {
     }
 
     /// Pulls what `span` changed of `selection`, without looking at notices.
-    pub fn changes(
+    pub async fn changes(
         &self,
         span: &Span,
         selection: Selection,
-    ) -> impl Future<Output = Result<Vec<KeyChanges>, ReadError>> {
-        changes::pull(&self.0.fetcher, span, selection)
+    ) -> Result<Vec<KeyChanges>, ReadError> {
+        Ok(changes::pull(&self.0.fetcher, span, selection, false).await?.changes)
+    }
+
+    /// The same for a caller that can read a key again.
+    pub fn abridged_changes(
+        &self,
+        span: &Span,
+        selection: Selection,
+    ) -> impl Future<Output = Result<Abridged, ReadError>> {
+        changes::pull(&self.0.fetcher, span, selection, true)
     }
 
     /// An epoch that shows every write that any shard took before it had `catalog`. This waits for

@@ -7,6 +7,7 @@ use std::cell::LazyCell;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use rustc_hash::FxHashMap;
 use tributary_epoch::{Position, Span};
 use tributary_schema::{Blob, KeyChangesRef, KeyHash, SourceId};
 use tributary_store::need_thread;
@@ -15,12 +16,14 @@ use super::log::{Keyed, Logged, Member, Name, Reach, Untold};
 use super::reader::{Answer, Reader, known};
 use super::report;
 use super::status::{Stage, Status};
-use crate::{KeyChanges, KeyRange, PlaceChanges, ReadFailure, Selection, Sieve};
+use crate::{Abridged, KeyChanges, KeyRange, PlaceChanges, ReadFailure, Selection, Sieve};
 
 /// Netting and copying so many changes takes a thread about a millisecond.
 const PROMPT_CHANGES: usize = 4096;
 /// And naming so many keys.
 const PROMPT_KEYS: usize = 64 << 10;
+/// An answer with more changes than the first is [abridged](Abridged) by the keys that have more than the second.
+const MOST_UNABRIDGED: (usize, usize) = (32 << 10, 512);
 /// Of further rounds than so many bytes of them, a pull keeps only what it was asked for.
 const HELD_BYTES: usize = 256 << 20;
 
@@ -61,6 +64,25 @@ impl Reader {
                 found.push(changes);
             }
             report::net(found, &status.catalog).ok_or(ReadFailure::Gone)
+        })
+    }
+
+    /// The same for a caller that can read a key again. A ranking that shows ten rows would otherwise cost every node
+    /// all the changes of a large write, just as that shows.
+    pub fn abridged_changes(&self, span: &Span, selection: &Selection) -> Answer<Abridged> {
+        self.read_span(span, selection, |entries, status| {
+            entries.check_told(selection)?;
+            let (names, mut found) = (names(selection), Vec::new());
+            for named in entries.lists().flat_map(|list| list.named(&names)) {
+                found.push(named);
+                if found.len() == PROMPT_CHANGES {
+                    need_thread()?;
+                }
+            }
+            let (left_out, mut count) = (take_out_crowded(&mut found), 0);
+            found.iter().try_for_each(|(_, changes)| self.count(*changes, &mut count))?;
+            let changes = report::net(found.into_iter().map(|it| it.1).collect(), &status.catalog);
+            Ok(Abridged { changes: changes.ok_or(ReadFailure::Gone)?, left_out })
         })
     }
 
@@ -212,6 +234,23 @@ impl Reader {
         }
         Ok((bytes, None))
     }
+}
+
+/// Returns the names of the keys that an [`Abridged`] answer leaves out, in order.
+fn take_out_crowded(found: &mut Vec<(KeyHash, KeyChangesRef)>) -> Vec<Name> {
+    let (in_all, of_one) = MOST_UNABRIDGED;
+    if found.iter().map(|(_, it)| it.changes().len()).sum::<usize>() <= in_all {
+        return Vec::new();
+    }
+    let mut counts = FxHashMap::<Name, usize>::default();
+    for (hash, it) in &*found {
+        *counts.entry((it.source, *hash)).or_default() += it.changes().len();
+    }
+    counts.retain(|_, count| *count > of_one);
+    found.retain(|(hash, it)| !counts.contains_key(&(it.source, *hash)));
+    let mut names = Vec::from_iter(counts.into_keys());
+    names.sort_unstable();
+    names
 }
 
 /// How far a replica must have applied to know all of `span`.

@@ -21,7 +21,7 @@ use tributary_value::SqlState;
 
 use super::{LocalReplica, Service, Work, Worth};
 use crate::messages::{Answer, Question, Read, Unanswered};
-use crate::{ReadClass, ReadFailure, Reader, Status};
+use crate::{Abridged, ReadClass, ReadFailure, Reader, Status};
 
 /// How long a call waits for a replica that is just behind.
 const CATCH_UP: Duration = Duration::from_millis(25);
@@ -304,8 +304,12 @@ fn ask(reader: &Reader, question: &Question) -> Result<Answer, ReadFailure> {
                 (label, extract) => Ok(Answer::Extract(label, extract)),
             }
         }
-        Question::Changes { span, selection } => {
-            reader.changes(span, selection).map(Answer::Changes)
+        Question::Changes { span, selection, may_abridge: true } => {
+            reader.abridged_changes(span, selection).map(Answer::Changes)
+        }
+        Question::Changes { span, selection, may_abridge: false } => {
+            let changes = reader.changes(span, selection)?;
+            Ok(Answer::Changes(Abridged { changes, left_out: Vec::new() }))
         }
         Question::Places { span, source, ranges } => {
             reader.changes_in(span, *source, ranges).map(Answer::Places)

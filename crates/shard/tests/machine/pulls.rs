@@ -303,3 +303,27 @@ fn the_index_finds_what_a_plain_search_of_the_stored_records_does() {
         }
     }
 }
+
+#[test]
+fn an_abridged_pull_only_names_the_keys_that_a_large_write_crowds() {
+    let mut scores = Scores::new(Shelf::default());
+    let first = scores.write(scores.set_all(0));
+    let second = scores.write(scores.set_all(1));
+    let (crowded, quiet) = (name(RANKING, 0), name(BY_ID, 7));
+    let mut hashes = vec![crowded, quiet];
+    let pull = |hashes: &[_], span: &Span| {
+        let selection = Selection::Named { hashes: hashes.to_vec(), sources: Vec::new() };
+        let reader = &scores.replica.reader;
+        (reader.abridged_changes(span, &selection).unwrap(), reader.changes(span, &selection))
+    };
+    let (small, whole) = pull(&hashes, &second);
+    assert_eq!((Ok(small.changes), small.left_out), (whole, Vec::new()));
+
+    hashes.extend([name(RANKING, 1), name(RANKING, 2)]);
+    let both = Span { after: first.after, ..second };
+    let (large, _) = pull(&hashes, &both);
+    assert_eq!(Ok(large.changes), pull(&[quiet], &both).1);
+    hashes.retain(|it| *it != quiet);
+    hashes.sort_unstable();
+    assert_eq!(large.left_out, hashes);
+}

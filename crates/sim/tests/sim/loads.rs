@@ -98,6 +98,17 @@ async fn a_result_is_right_while_its_changes_are_late() {
     assert_eq!(stage.total(EVICTIONS), evictions);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_key_whose_changes_are_too_many_to_pull_is_read_again() {
+    let stage = with_slow_links(spread_out()).await;
+    stage.fleet.network.set_conditions(Conditions::default());
+    stage.run("INSERT INTO votes SELECT 1, n FROM generate_series(1, 40000) n").await;
+    for (thread, count) in [(1, "40001"), (2, "1")] {
+        stage.expect(&of(VOTES, thread), count).await;
+        stage.expect(&of(VOTERS, thread), count).await;
+    }
+}
+
 /// A link takes five seconds over the write's rosters, and a fetch of frames is given one.
 #[tokio::test(start_paused = true)]
 async fn a_node_that_missed_a_large_write_catches_up_over_a_slow_link() {

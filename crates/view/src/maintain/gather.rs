@@ -15,7 +15,7 @@ use rustc_hash::FxHashSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tributary_epoch::{Body, Column, Epoch, Frame, Notice, Span, Sweep};
 use tributary_schema::{KeyHash, SourceId};
-use tributary_shard::{KeyChanges, Selection, Shards, Sieve};
+use tributary_shard::{Abridged, KeyChanges, Selection, Shards, Sieve};
 
 use super::changes::{Changes, Name};
 use super::salvage::{Keys, changed_among};
@@ -49,7 +49,7 @@ struct Part {
     epoch: Epoch,
     /// Those that are pulled, which are lost if that fails.
     pulled: Vec<Name>,
-    changes: MaybeDone<BoxFuture<'static, Option<Vec<KeyChanges>>>>,
+    changes: MaybeDone<BoxFuture<'static, Option<Abridged>>>,
 }
 
 /// For each span and source of which a frame names no keys: the wanted ones that changed and some others, if that could be learned.
@@ -221,13 +221,14 @@ fn name_of(changes: &KeyChanges) -> Name {
 
 impl Part {
     fn known(epoch: Epoch, changes: Vec<KeyChanges>) -> Self {
-        Self { epoch, pulled: Vec::new(), changes: MaybeDone::Done(Some(changes)) }
+        let all = Abridged { changes, left_out: Vec::new() };
+        Self { epoch, pulled: Vec::new(), changes: MaybeDone::Done(Some(all)) }
     }
 
     fn pull(shards: &Shards, (frame, at): (&Frame, usize), pulled: Vec<Name>) -> Self {
         let (shards, span) = (shards.clone(), frame.spans[at].clone());
         let keys = Selection::Named { hashes: pulled.clone(), sources: Vec::new() };
-        let pull = async move { shards.changes(&span, keys).await.ok() };
+        let pull = async move { shards.abridged_changes(&span, keys).await.ok() };
         Self { epoch: frame.epoch, pulled, changes: maybe_done(pull.boxed()) }
     }
 
@@ -237,16 +238,19 @@ impl Part {
 
     /// Takes out the changes of these keys, which have to wait for others of theirs.
     fn split_off(&mut self, late: &FxHashSet<Name>) -> Option<Part> {
-        let MaybeDone::Done(Some(changes)) = &mut self.changes else { return None };
+        let MaybeDone::Done(Some(Abridged { changes, .. })) = &mut self.changes else {
+            return None;
+        };
         let is_late = |it: &mut KeyChanges| !late.is_empty() && late.contains(&name_of(it));
         let waiting: Vec<_> = changes.extract_if(.., is_late).collect();
         (!waiting.is_empty()).then(|| Part::known(self.epoch, waiting))
     }
 
     fn add_to(self, all: &mut Changes, is_wanted: impl Fn(&Name) -> bool) {
-        let MaybeDone::Done(Some(changes)) = self.changes else {
+        let MaybeDone::Done(Some(Abridged { changes, left_out })) = self.changes else {
             return all.lost_keys.extend(self.pulled.into_iter().filter(is_wanted));
         };
+        all.lost_keys.extend(left_out.into_iter().filter(&is_wanted));
         for changes in changes {
             let name = name_of(&changes);
             if is_wanted(&name) {

@@ -12,7 +12,7 @@ use std::iter::successors;
 use rustc_hash::FxHashSet;
 use tributary_epoch::Span;
 use tributary_schema::{KeyHash, SourceId};
-use tributary_shard::{Selection, Shards};
+use tributary_shard::{Abridged, Selection, Shards};
 
 use super::inventory::{Held, Inventory};
 
@@ -52,7 +52,8 @@ pub async fn changed_among(
     keys: &Keys,
 ) -> Option<Vec<KeyHash>> {
     let hashes = keys.iter().map(|hash| (source, *hash)).collect();
-    let changes =
-        shards.changes(span, Selection::Named { hashes, sources: Vec::new() }).await.ok()?;
-    Some(changes.iter().map(|it| KeyHash::of(source, &it.key)).collect())
+    let selection = Selection::Named { hashes, sources: Vec::new() };
+    let Abridged { changes, left_out } = shards.abridged_changes(span, selection).await.ok()?;
+    let told = changes.iter().map(|it| KeyHash::of(source, &it.key));
+    Some(told.chain(left_out.iter().map(|(_, hash)| *hash)).collect())
 }

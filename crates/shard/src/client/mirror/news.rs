@@ -15,7 +15,7 @@ use tributary_value::key;
 
 use super::copy::{Changes, Edit, News};
 use crate::client::{Fetcher, changes};
-use crate::{KeyChanges, Selection};
+use crate::{Abridged, KeyChanges, Selection};
 
 /// Meanwhile the label stands still, and lookups have further to roll.
 const PULL_PATIENCE: Duration = Duration::from_millis(200);
@@ -39,6 +39,7 @@ impl Wanted<'_> {
     /// `None` if any of the keys may have changed in a way that could not be learned.
     pub async fn news<'a>(&self, frames: &'a [Arc<Frame>]) -> Option<News<'a>> {
         let ((mut edits, pulls), mut lost) = (self.read(frames), Vec::new());
+        let alone = |it: &KeyHash| it.shard_hash()..=it.shard_hash();
         let is_far = |((span, _), _): &Pull| !self.fetcher.service.has_replica(span.shard);
         let far = pulls.values().filter(|it| is_far(it)).count();
         let may_call = far * self.fetcher.cluster.membership().nodes().len() <= MOST_PULLS_IN_ALL;
@@ -52,10 +53,11 @@ impl Wanted<'_> {
                 Edit { hash, span, epoch, changes: Changes::Pulled(Box::new(it)) }
             };
             match pulled {
-                Some(changes) => edits.extend(changes.into_iter().map(edit)),
-                None => {
-                    lost.extend(keys.as_ref()?.iter().map(|it| it.shard_hash()..=it.shard_hash()))
+                Some(Abridged { changes, left_out }) => {
+                    edits.extend(changes.into_iter().map(edit));
+                    lost.extend(left_out.iter().map(|(_, it)| alone(it)));
                 }
+                None => lost.extend(keys.as_ref()?.iter().map(alone)),
             }
         }
         edits.sort_by_key(|edit| (edit.hash, edit.span));
@@ -93,11 +95,7 @@ impl Wanted<'_> {
         (edits, pulls)
     }
 
-    async fn pull(
-        &self,
-        ((span, _), keys): &Pull<'_>,
-        is_allowed: bool,
-    ) -> Option<Vec<KeyChanges>> {
+    async fn pull(&self, ((span, _), keys): &Pull<'_>, is_allowed: bool) -> Option<Abridged> {
         if !is_allowed {
             return None;
         }
@@ -108,6 +106,6 @@ impl Wanted<'_> {
             }
             None => Selection::Hashes { sources: vec![self.source], range: self.hashes.clone() },
         };
-        timeout(PULL_PATIENCE, changes::pull(self.fetcher, span, selection)).await.ok()?.ok()
+        timeout(PULL_PATIENCE, changes::pull(self.fetcher, span, selection, true)).await.ok()?.ok()
     }
 }
