@@ -156,7 +156,12 @@ fn half_a_write_is_caught() {
 
 #[test]
 fn rounds_that_commit_apart_are_caught() {
-    assert_caught(Bug::RoundsCommitApart, &["part of a write shows"]);
+    let is_caught = |seed| {
+        let verdict = run(seed, Some(Bug::RoundsCommitApart)).verdict;
+        verdict.is_err_and(|it| it.contains("part of a write shows"))
+    };
+    // One divides what is in memory, and the other a spool.
+    assert!([2_000_000_003, 2_000_000_007].into_iter().all(is_caught));
 }
 
 #[test]
