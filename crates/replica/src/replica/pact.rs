@@ -35,6 +35,8 @@ pub struct Pact {
     led_by: u64,
     /// A peer that has been given up, and not heard since.
     lost: Option<u64>,
+    /// The last tick in which it pledged early.
+    hastened_at: Option<u64>,
 }
 
 struct Given {
@@ -108,13 +110,18 @@ impl Replica {
     }
 
     /// One that knows the third to be lost does not wait for a tick, by when writes would have resumed.
+    /// It does so once in a tick, or late withdrawals and new pledges could answer each other for ever.
     fn pledge_early(&mut self, partner: u64, turn: &mut Turn) {
         let is_silent = |id: &u64| self.peers.get(id).is_some_and(|it| !it.in_touch(self.now, 1));
         let lost = [self.pact.lost, Some(self.pact.led_by).filter(is_silent)];
         if lost.into_iter().flatten().any(|it| self.is_other_voter(it))
             && self.is_other_voter(partner)
+            && self.pact.hastened_at != Some(self.now)
         {
             self.give_pledge(partner);
+            if self.pact.given.is_some() {
+                self.pact.hastened_at = Some(self.now);
+            }
             self.parley(turn);
         }
     }
