@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::TryStreamExt;
+use futures::future::join_all;
 use tokio::time::Instant;
 use tributary_epoch::Epoch;
 use tributary_host::Chore;
@@ -24,6 +25,8 @@ use crate::{Context, Engine, Outcome};
 
 /// How many rows are claimed in one write, which locks them for an epoch or two.
 pub(crate) const BATCH_ROWS: usize = 512;
+/// With no other clients, so many are written at once.
+const IDLE_BATCHES: usize = 8;
 /// How long one such write may take. Several elections fit in it.
 pub(crate) const BATCH_TIME: Duration = Duration::from_secs(30);
 /// About what the cluster takes to read a row and look up its parent.
@@ -170,18 +173,29 @@ impl<'a> Builder<'a> {
             Selection { columns: table.key.iter().copied().collect(), ..Selection::whole(table) };
         let tables = Stored { drifting: true, ..self.engine.stored(self.catalog, epoch) };
         let mut scan = tables.scan(keys);
-        while let Some(rows) = scan.try_next().await? {
-            let mut left = &rows[..];
-            while !left.is_empty() {
-                let most = left.len().min(BATCH_ROWS);
-                let allowed = self.engine.host().spend_on(Chore::Backfill, most, CLAIM_COST).await;
-                let rows;
-                (rows, left) = left.split_at(allowed);
-                let keys: Vec<_> = rows.iter().map(|row| encoded_key(table, row)).collect();
-                self.finish(duty, &keys, epoch).await?;
+        let (host, mut keys) = (self.engine.host(), Vec::<Vec<u8>>::new());
+        loop {
+            let page = scan.try_next().await?;
+            keys.extend(page.iter().flatten().map(|row| encoded_key(table, row)));
+            let is_idle = host.stride(Chore::Backfill).is_none() && !self.is_mending;
+            let most = if is_idle { IDLE_BATCHES * BATCH_ROWS } else { BATCH_ROWS };
+            let are_short = || keys.iter().map(Vec::len).sum::<usize>() < 1 << 20;
+            if is_idle && page.is_some() && keys.len() < most && are_short() {
+                continue;
+            }
+            while !keys.is_empty() {
+                let allowed =
+                    host.spend_on(Chore::Backfill, keys.len().min(most), CLAIM_COST).await;
+                let batches = keys[..allowed].chunks(BATCH_ROWS);
+                // None is dropped half way, so an error leaves no write on its way.
+                let ended = join_all(batches.map(|keys| self.finish(duty, keys, epoch))).await;
+                ended.into_iter().collect::<SqlResult<()>>()?;
+                keys.drain(..allowed);
+            }
+            if page.is_none() {
+                return Ok(());
             }
         }
-        Ok(())
     }
 
     /// Returns once this node holds an epoch at which the duty is done for these keys.
