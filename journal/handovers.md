@@ -47,8 +47,17 @@ The leader's worker takes twice the time of the least busy one.
 
 In the history check with one shard, single nodes took over up to 500 rows in a run.
 
+## Afterwards
+
+A `SELECT` by key is no longer planned. An `UPDATE` by a unique value goes the way of one by key. A row with no key needs no lock, and is drawn on a shard that its transaction has.
+
+Two things were looked at and left:
+
+- **A shorter tick.** With 8, 5, 4, 3 and 0 ms, one shard's rates did not rise, and the last two were worse. The leader's core is full: sockets to clients 16%, peers 12%, the log 16%, applying 10%, statements 25% and locks 6%.
+- **Handing a row on at a prepare.** With four shards TPC-B makes 500 a second, because a branch is held for about 18 ms. But a prepare can still be refused by an older one, and retried behind its heir, so it is not sure as a plain write is. Outcomes that ride on later entries would help only a lone client.
+
 ## Next
 
-1. A commit across shards still takes three epochs, and hands nothing on. Its outcome could ride on the shard's next entry with no report of its own. The ranks would let a prepare hand on too, if a retry kept its place.
-2. A `SELECT` by key in a transaction is still planned each time, and a `Release` still follows every commit.
+1. A commit across shards still takes three epochs, and hands nothing on. The ranks would let a prepare hand on, if a retry kept its place.
+2. A `Release` still follows every commit.
 3. An insert that draws from a sequence, or has a unique column, still locks its table in a call of its own.

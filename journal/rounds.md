@@ -68,10 +68,15 @@ The last is why smaller writes now stay whole when nobody else is there.
 - A row lock was granted only once the outcome of its round was proposed, which could be seconds after the write had shown. The leader now counts a round as decided at once.
 - A second large write was refused by each round of the first that was committed and not yet stored, and began again every time. Anyone may wait for a transaction that is decided.
 
+## The moment when it shows
+
+With 250,000 rows, a third of the cores went to pulling the changes of two rankings' keys, for results of a few rows. So a pull of over 32,768 changes now only names the keys that have over 512, and their results are read again. That cost is gone from the profile.
+
+What remained, with 50,000 rows, was applying (22%, half of it outcomes) and compaction (16%), beside workers that read every changed result again (51%). The check still fails: three bad seconds in each of two runs on three nodes, on an overloaded machine.
+
 ## What is left
 
-- **Maintenance pulls whole keys** when the write shows: see [the change log](change-log.md#what-is-left). That is the next thing to remove.
-- **Not tried:** rounds of 1,024 rows, and rests four times as long for outcomes that nobody waits for. Outcomes were three fifths of the applying just after the write showed.
+- **Not tried:** rounds of 1,024 rows, and rests five times as long for outcomes that nobody waits for (`Rounds::note_reply`). That is the next thing to time.
 - **Not measured:** more than 50,000 rows beside load, a large `DELETE` or `INSERT`, and one key's rows. Tests in simulated time show only that those are right.
 - The history check makes no write large enough to have rounds. The simulator divides small ones, and must catch `RoundsCommitApart`.
 - **Rows of one shard hash are still one entry.** Their sources depend on each other, so a later round would have to see the earlier ones.

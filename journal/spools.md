@@ -35,5 +35,4 @@
 - The first attempt's work is thrown away: up to 250,000 rows.
 - A ranking, or a pull of a whole key, decodes every round that it passes.
 - A writer of a row that is already prepared waits for the whole write, and may time out with `40001`.
-- `ALTER TABLE … ADD PRIMARY KEY` claims 512 rows at a time, one batch after another: 30 s for a million rows.
 - After DDL that was rolled back to a savepoint, a large write still gets `54000`.
