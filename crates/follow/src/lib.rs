@@ -53,7 +53,7 @@ pub use exact::{Admitted, Origin, admit, check_names, is_array_of_enum};
 pub use extensions::{LIBRARIES, objection as objection_to_extensions};
 pub use freshness::{Entry, Floor, Freshness, LEASE, LocalTime, Reading};
 pub use inclusion::{NOTHING_INCLUDED, admits_any};
-pub use messages::{Bulletin, Choices, Merges, Need, Progress, Status, TableStatus};
+pub use messages::{Bulletin, Choices, Merges, Need, Progress, Service, Status, TableStatus};
 pub use senders::sender_of;
 pub use signs::{Imprint, Sign, is_signed_type};
 pub use sparing::{HASTE, Migration, Obstacle};

@@ -23,7 +23,7 @@ requests! {
     AskMerges("follow.merges", Data) -> Merges;
     Listen("follow.listen", Data) -> Bulletin;
     Savings("follow.savings", Data) -> ();
-    Traffic("follow.traffic", Data) -> bool;
+    Traffic("follow.traffic", Data) -> Service;
     AskReport("follow.report", Data) -> Report;
     Start("follow.start", Data) -> SqlResult<Vec<String>>;
     Stop("follow.stop", Data) -> SqlResult<Vec<String>>;
@@ -111,14 +111,25 @@ pub struct Bulletin {
 #[derive(Serialize, Deserialize)]
 pub struct Savings(pub BTreeMap<u32, Duration>);
 
-/// How many relayed results and cached reads a node has lately had a second. The answer is whether the
-/// automatic caches rest.
+/// How many relayed results and cached reads a node has lately had a second.
 #[derive(Serialize, Deserialize)]
 pub struct Traffic {
     pub node: NodeId,
     pub results: f64,
     pub hits: f64,
+    /// Whether it has relayed reads that would not have paid as hits.
+    pub is_forgoing: bool,
     pub takings: Takings,
+}
+
+/// What becomes of a cheap read whose cache nobody asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Service {
+    Serving,
+    /// It is relayed, but its result is kept for later.
+    Warming,
+    /// It is only relayed.
+    Resting,
 }
 
 /// What a node's automatic caches and kept results have saved and cost since it last told, in seconds.
@@ -129,7 +140,7 @@ pub struct Takings {
     pub waited: f64,
     /// What its relayed reads have taken.
     pub relayed: f64,
-    pub is_warming: bool,
+    pub is_growing: bool,
 }
 
 #[derive(Serialize, Deserialize)]

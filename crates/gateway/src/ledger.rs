@@ -27,7 +27,7 @@ const MOST_SAMPLED: usize = 512;
 /// More than share an application's queries.
 const MOST_SENDERS: usize = 32;
 /// Transactions are judged by so many locks, which take PostgreSQL a few hundredths of a second in all.
-const JUDGED_LOCKS: u32 = 256;
+const JUDGED_LOCKS: u32 = 128;
 /// Those that lose are tried again after this long.
 const RETRIAL: Duration = Duration::from_secs(60);
 /// A node that takes longer is left out.
@@ -205,6 +205,7 @@ struct Notes {
 #[derive(Default)]
 struct Blocks {
     locks: u32,
+    /// Of twice those, and of the waits for the caches that followed.
     cost: Duration,
     /// By all their hits.
     saved: Duration,
@@ -304,18 +305,19 @@ impl Account {
     pub fn note_lock_in_block(&self, time: Duration) {
         let blocks = &mut self.notes.lock().blocks;
         if blocks.locks == JUDGED_LOCKS {
-            let lost = (blocks.saved < 2 * blocks.cost).then(Instant::now);
+            let lost = (blocks.saved < blocks.cost).then(Instant::now);
             *blocks = Blocks { lost, ..Blocks::default() };
         }
-        (blocks.locks, blocks.cost) = (blocks.locks + 1, blocks.cost + time);
+        (blocks.locks, blocks.cost) = (blocks.locks + 1, blocks.cost + 2 * time);
     }
 
-    /// The same for a hit, which has saved it.
-    pub fn note_hit_in_block(&self, time: Duration) {
-        self.notes.lock().blocks.saved += time;
+    /// The same for a hit.
+    pub fn note_hit_in_block(&self, saved: Duration, waited: Duration) {
+        let blocks = &mut self.notes.lock().blocks;
+        (blocks.saved, blocks.cost) = (blocks.saved + saved, blocks.cost + waited);
     }
 
-    /// Whether such transactions have lately saved less than twice what their locks cost. They are judged whole,
+    /// Whether such transactions have lately saved less than they cost. They are judged whole,
     /// since a read that is relayed among hits is held, which costs more than its lock would.
     pub fn is_cheaper_than_locking(&self) -> bool {
         self.notes.lock().blocks.lost.is_some_and(|it| it.elapsed() < RETRIAL)
@@ -431,14 +433,15 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_cheap_read_is_served_in_transactions_that_pay_as_a_whole() {
         let (account, micros) = (Account::default(), Duration::from_micros);
-        let is_relayed_after = |savings: &[u64]| {
+        let is_relayed_after = |savings: &[u64], waited| {
             for saved in savings.iter().cycle().take(2 * JUDGED_LOCKS as usize + 1) {
                 account.note_lock_in_block(micros(50));
-                account.note_hit_in_block(micros(*saved));
+                account.note_hit_in_block(micros(*saved), micros(waited));
             }
             account.is_cheaper_than_locking()
         };
-        assert!(!is_relayed_after(&[60, 400]) && is_relayed_after(&[60, 90]));
+        assert!(!is_relayed_after(&[60, 400], 0) && is_relayed_after(&[60, 400], 200));
+        assert!(is_relayed_after(&[60, 90], 0));
         tokio::time::advance(RETRIAL).await;
         assert!(!account.is_cheaper_than_locking());
     }

@@ -55,7 +55,7 @@ const MAX_WANTED: usize = 1024;
 /// While an application warms up, its first reads of many tables fall within this.
 const WATCHING_PAUSE: Duration = Duration::from_millis(500);
 const REVIEW_PERIOD: Duration = Duration::from_secs(1);
-/// A node is warming up while each review finds one part in so many more results than it has lately had.
+/// A node is warming up while each review finds one part in so many more results and shapes than it has lately had.
 const GROWTH: usize = 50;
 /// That number falls by one part in so many at each review, so that results which keep ending are no growth.
 const FORGETTING: usize = 200;
@@ -143,8 +143,8 @@ impl Keeper {
             let (standing, savings) = self.shapes.review(catalog.version, list);
             self.store.write().0.keep_only(&standing);
             self.report(&self.store.read().0);
-            let count = self.store.read().0.len();
-            follow.freshness().set_warming(count > most + most / GROWTH);
+            let count = self.store.read().0.len() + standing.len();
+            follow.freshness().set_growing(count > most + most / GROWTH);
             most = count.max(most - most / FORGETTING);
             follow.report_savings(savings).await;
         }
@@ -176,7 +176,12 @@ impl Keeper {
 
     /// Whether it may be a hit or a fill, for some session.
     pub fn knows(&self, asked: u64) -> bool {
-        self.sighting(asked).is_some() || self.store.read().0.has(asked)
+        self.sighting(asked).is_some() || self.has_result(asked)
+    }
+
+    /// The same for a hit.
+    pub fn has_result(&self, asked: u64) -> bool {
+        self.store.read().0.has(asked)
     }
 
     /// Records what came of a study that began under `list`, and asks for its relations to be watched

@@ -147,11 +147,9 @@ pub fn answer_peers(node: &Arc<Node>) {
     let follower = node.clone();
     node.host.on_request(move |_, traffic: Traffic, responder| {
         let do_hits_wait = follower.cluster.catalog().do_hits_wait();
-        let is_resting = follower.desk.balance.lock().enter(&traffic.takings, Instant::now());
-        let mut scales = follower.desk.scales.lock();
-        scales.is_resting = is_resting;
-        scales.weigh(traffic, do_hits_wait, Instant::now());
-        responder.reply(is_resting);
+        let service = follower.desk.balance.lock().enter(&traffic.takings, Instant::now());
+        follower.desk.scales.lock().weigh(traffic, do_hits_wait, Instant::now());
+        responder.reply(service);
     });
     let follower = node.clone();
     node.host.on_request(move |_, AskMerges, responder| {

@@ -4,22 +4,29 @@
 //! for which replies and reads waited for barriers. An app of cheap reads among writes loses by that. So the follower
 //! keeps one balance, and when that runs out, automatic caches and kept results *rest*: cheap reads are only relayed.
 //!
+//! Any app loses while half of its reads still miss, since each of those is held for the sake of the other half. So
+//! caches that lose while they grow are *warmed* first: nothing is served or held until they have stopped growing.
+//!
 //! Invariants: the figures here only choose, and no answer rests on them. An app that loses by being served loses
 //! one [`STAKE`] for each rest, after its caches have warmed.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
 use std::time::Duration;
 
 use tokio::time::Instant;
 use tributary_host::{Counter, Host};
 
 use super::{Freshness, LocalTime, RENEWAL};
-use crate::messages::Takings;
+use crate::messages::{Service, Takings};
 
 /// In seconds of PostgreSQL's time: what may be lost in finding out, and the most that past gains make up for.
 const STAKE: f64 = 1.0;
 const MOST_CREDIT: f64 = 10.0;
+/// Caches that are growing may lose only this much of the stake.
+const OUTLAY: f64 = 0.1;
+/// They have stopped once no node has told of growth for this long. Each looks once a second.
+const SETTLED: Duration = Duration::from_millis(500);
 /// A rest ends once relayed reads have taken so many stakes, so sooner as PostgreSQL gets busier. Or else after this time.
 const RESPITE: (f64, Duration) = (50.0, Duration::from_secs(600));
 /// What a barrier takes beyond this is down to a fault or a burst, and says nothing of the app.
@@ -44,8 +51,9 @@ pub struct Till {
     /// In nanoseconds, and the [`LocalTime`] up to which waits have been counted.
     uncharged: AtomicU64,
     counted: AtomicU64,
-    is_warming: AtomicBool,
-    pub(super) is_resting: AtomicBool,
+    is_growing: AtomicBool,
+    /// A [`Service`].
+    pub(super) service: AtomicU8,
 }
 
 impl Till {
@@ -67,8 +75,8 @@ impl Till {
             relayed: Counter::default(),
             uncharged: 0.into(),
             counted: 0.into(),
-            is_warming: false.into(),
-            is_resting: false.into(),
+            is_growing: false.into(),
+            service: (Service::Serving as u8).into(),
         }
     }
 
@@ -78,19 +86,21 @@ impl Till {
         let before = std::mem::replace(last, now);
         let [saved, asked, waited, relayed] =
             std::array::from_fn(|at| (now[at] - before[at]) as f64 / 1e6);
-        Takings { saved, asked, waited, relayed, is_warming: self.is_warming.load(Relaxed) }
+        Takings { saved, asked, waited, relayed, is_growing: self.is_growing.load(Relaxed) }
     }
 }
 
 impl Freshness {
-    /// Whether a cheap read is to be relayed, unless its cache was asked for.
-    pub fn is_resting(&self) -> bool {
-        self.0.till.is_resting.load(Relaxed)
+    /// As the follower last said.
+    #[inline]
+    pub fn service(&self) -> Service {
+        [Service::Serving, Service::Warming, Service::Resting]
+            [self.0.till.service.load(Relaxed) as usize]
     }
 
-    /// While the kept results are growing in number, what they cost is an outlay and no loss.
-    pub fn set_warming(&self, is_so: bool) {
-        self.0.till.is_warming.store(is_so, Relaxed);
+    /// For whether this node's kept results are growing in number.
+    pub fn set_growing(&self, is_so: bool) {
+        self.0.till.is_growing.store(is_so, Relaxed);
     }
 
     /// For a wait that `began` then. Sessions that wait together share their barriers, so no time counts twice.
@@ -135,6 +145,9 @@ pub enum Balance {
         /// Up to when the nodes' waits have been charged. They share one follower, which is never more than busy.
         charged: Option<Instant>,
     },
+    Warming {
+        grown: Instant,
+    },
     Resting {
         since: Instant,
         relayed: f64,
@@ -148,21 +161,23 @@ impl Default for Balance {
 }
 
 impl Balance {
-    /// Returns whether the caches rest.
-    pub fn enter(&mut self, takings: &Takings, now: Instant) -> bool {
+    pub fn enter(&mut self, takings: &Takings, now: Instant) -> Service {
         match self {
             Balance::Serving { seconds, charged } => {
                 let from = charged.unwrap_or(now).max(now.checked_sub(RENEWAL).unwrap_or(now));
                 let waited = takings.waited.min((now - from).as_secs_f64() / 2.0);
                 *charged = Some(from + Duration::from_secs_f64(2.0 * waited));
-                let least = if takings.is_warming { STAKE } else { f64::MIN };
-                *seconds =
-                    (*seconds + takings.saved - takings.asked - waited).clamp(least, MOST_CREDIT);
-                if *seconds < 0.0 {
+                *seconds = MOST_CREDIT.min(*seconds + takings.saved - takings.asked - waited);
+                if takings.is_growing && *seconds < STAKE - OUTLAY {
+                    *self = Balance::Warming { grown: now };
+                } else if *seconds < 0.0 {
                     tracing::info!("the automatic caches cost more than they save, and will rest");
                     *self = Balance::Resting { since: now, relayed: 0.0 };
                 }
             }
+            Balance::Warming { grown } if takings.is_growing => *grown = now,
+            Balance::Warming { grown } if now - *grown < SETTLED => {}
+            Balance::Warming { .. } => *self = Balance::default(),
             Balance::Resting { since, relayed } => {
                 *relayed += takings.relayed;
                 if *relayed >= RESPITE.0 * STAKE || now - *since >= RESPITE.1 {
@@ -170,7 +185,11 @@ impl Balance {
                 }
             }
         }
-        matches!(self, Balance::Resting { .. })
+        match self {
+            Balance::Serving { .. } => Service::Serving,
+            Balance::Warming { .. } => Service::Warming,
+            Balance::Resting { .. } => Service::Resting,
+        }
     }
 }
 
@@ -179,12 +198,14 @@ mod tests {
     use super::*;
 
     /// The share of an hour for which the caches rest, if each of so many `nodes` has these takings a second.
-    fn share_of_rest(nodes: u32, [saved, asked, waited]: [f64; 3], is_warming: bool) -> f64 {
+    fn share_of_rest(nodes: u32, [saved, asked, waited]: [f64; 3], is_growing: bool) -> f64 {
         let (mut balance, start, turns) = (Balance::default(), Instant::now(), 36_000 * nodes);
         let [saved, asked, waited] = [saved, asked, waited].map(|it| it / 10.0);
-        let takings = Takings { saved, asked, waited, relayed: saved, is_warming };
+        let takings = Takings { saved, asked, waited, relayed: saved, is_growing };
         let at = |turn| start + Duration::from_millis(100) * (turn / nodes);
-        (0..turns).filter(|turn| balance.enter(&takings, at(*turn))).count() as f64 / turns as f64
+        (0..turns).filter(|turn| balance.enter(&takings, at(*turn)) == Service::Resting).count()
+            as f64
+            / turns as f64
     }
 
     #[test]
@@ -193,6 +214,23 @@ mod tests {
         assert!(share_of_rest(3, [0.05, 0.01, 0.15], false) > 0.97);
         assert!(share_of_rest(3, [1.0, 3.0, 0.0], false) > 0.97);
         assert_eq!(share_of_rest(3, [0.05, 0.01, 0.15], true), 0.0);
+    }
+
+    #[test]
+    fn only_caches_that_lose_while_they_grow_are_warmed_and_only_until_no_nodes_do() {
+        let (mut balance, mut now) = (Balance::default(), Instant::now());
+        let mut after_a_second = |saved, growing: [bool; 2]| {
+            let mut tell = |is_growing| {
+                now += Duration::from_millis(50);
+                balance
+                    .enter(&Takings { saved, asked: 0.01, is_growing, ..Takings::default() }, now)
+            };
+            growing.repeat(10).into_iter().map(&mut tell).fold(Service::Resting, |_, last| last)
+        };
+        assert_eq!(after_a_second(0.01, [true, true]), Service::Serving);
+        assert_eq!(after_a_second(0.0, [true, true]), Service::Warming);
+        assert_eq!(after_a_second(0.0, [true, false]), Service::Warming);
+        assert_eq!(after_a_second(0.0, [false, false]), Service::Serving);
     }
 
     #[test]
@@ -206,7 +244,9 @@ mod tests {
         let length = |relayed| {
             let mut balance = Balance::Resting { since: start, relayed: 0.0 };
             let takings = Takings { relayed, ..Takings::default() };
-            (1..).find(|second| !balance.enter(&takings, start + Duration::from_secs(*second)))
+            (1..).find(|second| {
+                balance.enter(&takings, start + Duration::from_secs(*second)) == Service::Serving
+            })
         };
         assert_eq!([length(10.0), length(0.0)], [Some(5), Some(600)]);
     }

@@ -13,7 +13,7 @@ use tributary_host::Bug;
 use tributary_upstream::Snapshot;
 
 use super::{Freshness, LocalTime, SHORT_WAIT};
-use crate::messages::{Announcement, Glance, Need};
+use crate::messages::{Announcement, Glance, Need, Service};
 
 /// The most that a session can have seen of PostgreSQL.
 #[derive(Clone, Default)]
@@ -93,7 +93,10 @@ impl Freshness {
 
     /// For a session that is likely to read a cache next.
     pub fn look_ahead(&self, floor: &Floor) {
-        if self.epoch_after(floor.moment).is_none() && self.announced(floor, |_| ()).is_none() {
+        if self.service() == Service::Serving
+            && self.epoch_after(floor.moment).is_none()
+            && self.announced(floor, |_| ()).is_none()
+        {
             self.0.announcements.want(floor);
         }
     }

@@ -18,7 +18,7 @@ use tributary_epoch::NodeId;
 use tributary_host::{Bug, Counter};
 
 use super::{Freshness, Inner, LEASE, RENEWAL};
-use crate::messages::Traffic;
+use crate::messages::{Service, Traffic};
 
 /// Hits begin to wait when there are this many results for each, and stop when there are half as many. They are
 /// favoured, since their speed is what a cache is for.
@@ -35,6 +35,7 @@ const BEARABLE: f64 = 100.0;
 pub struct Counts {
     results: Counter,
     hits: Counter,
+    forgone: Counter,
 }
 
 /// What the follower makes of all nodes' traffic.
@@ -44,8 +45,6 @@ pub struct Scales {
     nodes: BTreeMap<NodeId, (Instant, Traffic)>,
     /// How many more waits there have lately been than the other way would have had, weighed by the odds.
     regret: f64,
-    /// Whether the automatic caches [rest](super::balance), so that few hits are to come.
-    pub is_resting: bool,
 }
 
 impl Scales {
@@ -58,7 +57,7 @@ impl Scales {
             true => ODDS * hits - 2.0 * results,
             false => results - ODDS * hits,
         };
-        let is_favoured = !do_hits_wait && !self.is_resting;
+        let is_favoured = !do_hits_wait && !self.is_forgoing();
         let (borne, credit) = if is_favoured { (BEARABLE, MOST_CREDIT) } else { (0.0, 0.0) };
         let (excess, seconds) =
             (self.nodes.values().map(excess).sum::<f64>(), passed.as_secs_f64());
@@ -67,9 +66,15 @@ impl Scales {
         self.regret = (self.regret + excess * seconds).max(-credit);
     }
 
+    /// Whether hits have stopped by choice, and not in a lull. Past ones then say nothing of what is to come.
+    fn is_forgoing(&self) -> bool {
+        let mut all = self.nodes.values().map(|it| &it.1);
+        all.clone().any(|it| it.is_forgoing) && all.all(|it| it.hits * ODDS <= it.results)
+    }
+
     /// Whether the other side should wait from now on. If so, it starts afresh.
     pub fn tip(&mut self) -> bool {
-        let is_due = self.regret >= CHANGE;
+        let is_due = self.regret >= if self.is_forgoing() { CHANGE / 10.0 } else { CHANGE };
         if is_due {
             *self = Scales::default();
         }
@@ -100,15 +105,23 @@ impl Freshness {
         self.0.counts.hits.increment();
     }
 
+    /// For a read that was relayed since a hit would not have paid.
+    pub fn count_forgone(&self) {
+        self.0.counts.forgone.increment();
+    }
+
     /// It never ends.
     pub(super) async fn tell_traffic(&self) {
         let Inner { host, cluster, counts, till, .. } = &*self.0;
         let help = "1 while cached reads wait for PostgreSQL's commits, so that relayed statements need not.";
         let gauge = host.metrics().gauge("tributary_follow_hits_wait", help);
-        let read = || (Instant::now(), [&counts.results, &counts.hits].map(Counter::get));
+        let read =
+            || (Instant::now(), [&counts.results, &counts.hits, &counts.forgone].map(Counter::get));
         let help =
             "1 while automatic caches and kept results rest, since they cost more than they saved.";
         let resting = host.metrics().gauge("tributary_follow_resting", help);
+        let help = "1 while they are being filled, and cheap reads are relayed until that is done.";
+        let warming = host.metrics().gauge("tributary_follow_warming", help);
         let (mut last, mut told) = (read(), [0; 4]);
         loop {
             sleep(RENEWAL / 2).await;
@@ -122,13 +135,20 @@ impl Freshness {
                 false => (CHANGE, 0.0),
             };
             let takings = till.takings(&mut told);
-            let traffic = Traffic { node: cluster.node_id(), results, hits, takings };
-            let is_resting = match self.has_caches() {
-                true => self.ask_follower(traffic, RENEWAL).await.unwrap_or(self.is_resting()),
-                false => false,
+            let traffic = Traffic {
+                node: cluster.node_id(),
+                results,
+                hits,
+                is_forgoing: rate(2) > 0.0,
+                takings,
             };
-            till.is_resting.store(is_resting, Relaxed);
-            resting.set(is_resting.into());
+            let service = match self.has_caches() {
+                true => self.ask_follower(traffic, RENEWAL).await.unwrap_or(self.service()),
+                false => Service::Serving,
+            };
+            till.service.store(service as u8, Relaxed);
+            resting.set((service == Service::Resting).into());
+            warming.set((service == Service::Warming).into());
         }
     }
 }
@@ -144,11 +164,31 @@ mod tests {
             let node = turn % nodes.len() as u32;
             let (results, hits) = nodes[node as usize];
             let now = start + RENEWAL * turn / nodes.len() as u32;
-            let traffic =
-                Traffic { node: NodeId(node), results, hits, takings: Default::default() };
+            let traffic = Traffic {
+                node: NodeId(node),
+                results,
+                hits,
+                is_forgoing: false,
+                takings: Default::default(),
+            };
             scales.weigh(traffic, do_hits_wait, now);
             scales.tip()
         })
+    }
+
+    #[test]
+    fn past_hits_put_off_no_change_once_reads_are_relayed_by_choice() {
+        let turns = |is_forgoing| {
+            let (mut scales, start) = (Scales::default(), Instant::now());
+            (0..100).find(|turn| {
+                let (results, hits) = if *turn < 10 { (0.0, 500.0) } else { (500.0, 0.0) };
+                let (node, takings) = (NodeId(0), Default::default());
+                let traffic = Traffic { node, results, hits, is_forgoing, takings };
+                scales.weigh(traffic, false, start + RENEWAL * *turn);
+                scales.tip()
+            })
+        };
+        assert!(turns(true) <= Some(11) && turns(false) > Some(20));
     }
 
     #[test]

@@ -12,6 +12,7 @@ use tributary_follow::sender_of;
 use tributary_scan::{Effects, Kind, Traits, untraced};
 use tributary_upstream::INCARNATION;
 
+use super::thrift::Waste;
 use crate::codec::{Body, messages};
 use crate::relay::conversation::{Finished, Timed, put_own_statement};
 use crate::relay::login::parameters;
@@ -149,10 +150,13 @@ impl<C: Client> RelayedSession<'_, C> {
         }
         let timed =
             finished.timed.as_ref().filter(|_| finished.effects.reads && !finished.has_failed);
-        let Some(Timed { route, sent, arguments, bytes, trial, .. }) = timed else { return };
+        let Some(Timed { route, sent, arguments, asked, bytes, trial, .. }) = timed else { return };
+        let waste = self.waste(route, *asked);
+        waste.inspect(|_| self.freshness().count_forgone());
+        self.reader.block.is_left |= waste == Some(Waste::Locks);
         let account = route.account(self.shared());
         self.freshness().enter_relayed(sent.elapsed());
-        match self.hindrance(route, finished) {
+        match self.hindrance(route, finished, waste) {
             Some(reason) => account.note_hindered(&self.login.user, reason, sent.elapsed()),
             None => {
                 account.note_sender(&self.login.user);
@@ -162,7 +166,12 @@ impl<C: Client> RelayedSession<'_, C> {
         trial.iter().for_each(|trial| self.conclude_trial(route, trial));
     }
 
-    fn hindrance<'r>(&'r self, route: &'r Route, finished: &Finished) -> Option<&'r str> {
+    fn hindrance<'r>(
+        &'r self,
+        route: &'r Route,
+        finished: &Finished,
+        waste: Option<Waste>,
+    ) -> Option<&'r str> {
         if finished.effects.writes || finished.effects.isolates {
             return Some("it, or what it was sent with, may write or take locks");
         }
@@ -172,8 +181,9 @@ impl<C: Client> RelayedSession<'_, C> {
                 "its transaction has written, locked or set something, or is above READ COMMITTED",
             );
         }
-        if let Some(why) = self.why_wasteful(route, None) {
-            return Some(why);
+        // While results are warmed, a shape earns a cache as if it had none.
+        if let Some(waste) = waste.filter(|it| *it != Waste::Warming || route.cached.is_some()) {
+            return Some(waste.reason());
         }
         let objection = self.standing.vetting().filter(|it| it.version == route.version);
         let Some(cached) = &route.cached else {

@@ -32,6 +32,8 @@ const IDLE_SHARE: u32 = 100;
 pub(super) struct Block {
     /// The first read to be served in it, whose account has its locks and its hits.
     pub opener: Option<Arc<Route>>,
+    /// Whether that would not have paid, so that its other cheap reads are left to PostgreSQL too.
+    pub is_left: bool,
     /// Whether a statement has looked as if it wrote, locked or set something.
     pub is_spoiled: bool,
 }

@@ -36,7 +36,7 @@ pub(super) struct Efforts {
 impl<C: Client> RelayedSession<'_, C> {
     /// Fails unless this session may be served by `route` now.
     pub(super) fn permit<'r>(&mut self, route: &'r Arc<Route>) -> Attempt<&'r Cached> {
-        let is_worth_it = |it: &&Arc<Cached>| self.why_wasteful(route, Some(&it.tables)).is_none();
+        let is_worth_it = |_: &_| self.waste(route, None).is_none();
         let Some(cached) = route.cached.as_ref().filter(is_worth_it) else {
             self.errand.missed = Some(route.clone());
             return Err(Stop::RelayedSession);

@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tributary_follow::Entry;
+use tributary_follow::{Entry, Service};
 
 use crate::Account;
 use crate::relay::routes::Route;
@@ -29,6 +29,26 @@ pub enum Toll {
     Vetting,
     /// The quickest is nearly all for what it runs beside its query.
     Fill,
+}
+
+/// Why a hit would not pay.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Waste {
+    Resting,
+    Warming,
+    Locks,
+}
+
+impl Waste {
+    pub fn reason(self) -> &'static str {
+        match self {
+            Waste::Resting => {
+                "automatic caches rest, since they have lately cost PostgreSQL more than they saved"
+            }
+            Waste::Warming => "automatic caches were warming up",
+            Waste::Locks => "in a transaction, its locks would cost PostgreSQL more than it does",
+        }
+    }
 }
 
 /// The least time of each on this node, in nanoseconds, or zero.
@@ -57,36 +77,36 @@ impl<C: Client> RelayedSession<'_, C> {
             account.note_overhead(asked + waited);
         }
         let saved = price_of(route, account).max(time);
-        self.reader.block.opener.iter().for_each(|it| it.account(shared).note_hit_in_block(saved));
+        self.reader
+            .block
+            .opener
+            .iter()
+            .for_each(|it| it.account(shared).note_hit_in_block(saved, waited));
         if !route.is_asked_for() {
             freshness.enter_hit(Entry { saved, asked, waited });
         }
         account
     }
 
-    /// Why a read had better be relayed. It is known to need only these `relations`.
-    pub(super) fn why_wasteful(
-        &self,
-        route: &Route,
-        relations: Option<&[u32]>,
-    ) -> Option<&'static str> {
-        let account = || route.account(self.shared());
-        let is_locked = |all: &[u32]| all.iter().all(|oid| self.talk.locked.contains(oid));
-        let is_cheap = || !route.is_asked_for() && price_of(route, account()) < COSTLY;
-        let would_open = self.talk.in_upstream_block() && self.reader.block.opener.is_none();
-        if self.freshness().is_resting() && is_cheap() && self.staleness().is_zero() {
-            Some(
-                "automatic caches rest, since they have lately cost PostgreSQL more than they saved",
-            )
-        } else if would_open
-            && self.staleness().is_zero()
-            && !relations.is_some_and(is_locked)
-            && account().is_cheaper_than_locking()
-        {
-            Some("in a transaction, its locks would cost PostgreSQL more than it does")
-        } else {
-            None
-        }
+    /// Why a read had better be relayed. `asked` is as in the key of its kept result, unless it has a cache.
+    pub(super) fn waste(&self, route: &Route, asked: Option<u64>) -> Option<Waste> {
+        let (shared, block, cached) = (self.shared(), &self.reader.block, route.cached.as_ref());
+        let is_cheap = || price_of(route, route.account(shared)) < COSTLY;
+        let is_spared = || !route.is_asked_for() && is_cheap();
+        let is_hit =
+            || cached.is_some() || asked.is_some_and(|it| shared.relaying.keeper.has_result(it));
+        let is_unpaying =
+            || block.is_left && is_cheap() || route.account(shared).is_cheaper_than_locking();
+        let waste = match self.freshness().service() {
+            Service::Resting if is_spared() => Waste::Resting,
+            Service::Warming if is_spared() && is_hit() => Waste::Warming,
+            _ if self.talk.in_upstream_block() && block.opener.is_none() && is_unpaying() => {
+                Waste::Locks
+            }
+            _ => return None,
+        };
+        // Such a session may have to do without PostgreSQL.
+        self.staleness().is_zero().then_some(waste)
     }
 }
 

@@ -171,3 +171,28 @@ async fn a_session_is_not_asked_again_after_a_plain_read_or_a_duplicate_key() {
         .await;
     }
 }
+
+#[tokio::test]
+async fn results_that_lose_while_they_grow_are_filled_unheld_and_served_once_they_stop() {
+    let pair = Pair::start_automatic(1).await;
+    let client = pair.through(0, "app").await;
+    run(&client, "CREATE TABLE small (id int PRIMARY KEY); CREATE TABLE log (n int)").await;
+    let read = |id: usize| unnative(&format!("SELECT id FROM small WHERE id = {id}"));
+    pair.agree(&client, &read(0)).await;
+    let metric = |name| pair.cluster.metric(0, &format!("tributary_{name}"));
+    let counts = || ["kept_fills_total", "follow_held_total"].map(metric);
+    let mut keys = 1..;
+    until("fills while nothing is held or served", async || {
+        let (before, hits) = (counts(), pair.cached_reads(0));
+        for id in keys.by_ref().take(20) {
+            for sql in ["INSERT INTO log VALUES (1)", &read(id), &read(id), &read(id)] {
+                run(&client, sql).await;
+            }
+        }
+        let is_unheld = counts()[1] == before[1] && pair.cached_reads(0) == hits;
+        metric("follow_warming") == 1.0 && counts()[0] > before[0] && is_unheld
+    })
+    .await;
+    pair.agree(&client, &read(0)).await;
+    assert_eq!(metric("follow_resting"), 0.0);
+}

@@ -77,7 +77,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         }
         require(is_known && self.back.lost.is_none() && self.freshness().is_leased())?;
         require(self.talk.is_plain() && !self.talk.has_live_portal())?;
-        require(self.why_wasteful(&question.route, None).is_none())?;
+        require(self.waste(&question.route, Some(asked)).is_none())?;
         let (lifted, shape) = self.shape_of(question).await?;
         let Verdict::Keep(recipe, types) = &shape.verdict else {
             self.errand.is_pure = matches!(shape.verdict, Verdict::Unwatched(_))
