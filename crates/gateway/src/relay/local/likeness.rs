@@ -10,6 +10,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
 use tributary_follow::LocalTime;
 
 use crate::relay::vet::{SessionState, Vetted};
@@ -17,6 +19,8 @@ use crate::relay::{Client, RelayedSession};
 
 /// A backend may hear of a reload after the follower has, so a state is not believed for ever.
 const STATE_LIFETIME: Duration = Duration::from_secs(60);
+/// A vetting takes some milliseconds on a backend that has had none.
+const RENEWAL_PATIENCE: Duration = Duration::from_millis(100);
 /// Of logins, and of each one's states. Beyond that, sessions are vetted one by one.
 const MOST: [usize; 2] = [1024, 16];
 
@@ -35,12 +39,17 @@ pub struct Likeness {
 
 /// A node's latest vettings, by login.
 #[derive(Default)]
-pub struct Vettings(Mutex<FxHashMap<Vec<u8>, Vec<Lent>>>);
+pub struct Vettings {
+    all: Mutex<FxHashMap<Vec<u8>, Vec<Lent>>>,
+    has_new: Notify,
+}
 
 struct Lent {
     vetted: Vetted,
     /// Whether a session like it has listed its libraries under that version.
     has_listed: bool,
+    /// Until when others wait for the session that is renewing it.
+    renewal: Option<Instant>,
 }
 
 impl<C: Client> RelayedSession<'_, C> {
@@ -56,7 +65,7 @@ impl<C: Client> RelayedSession<'_, C> {
         if login.is_empty() || !vetted.is_fit() || self.talk.in_upstream_block() {
             return;
         }
-        let mut all = self.shared().relaying.vettings.0.lock();
+        let mut all = self.shared().relaying.vettings.all.lock();
         if all.len() >= MOST[0] {
             all.retain(|_, alike| alike.iter().any(|it| self.is_current(&it.vetted)));
         }
@@ -67,7 +76,8 @@ impl<C: Client> RelayedSession<'_, C> {
             let has_listed = earlier.any(|it| it.has_listed) || has_listed;
             drop(earlier);
             alike.truncate(MOST[1] - 1);
-            alike.insert(0, Lent { vetted: vetted.clone(), has_listed });
+            alike.insert(0, Lent { vetted: vetted.clone(), has_listed, renewal: None });
+            self.shared().relaying.vettings.has_new.notify_waiters();
         }
     }
 
@@ -78,7 +88,7 @@ impl<C: Client> RelayedSession<'_, C> {
         if has_hook || doubts.must_vet || doubts.may_have_loaded || self.back.lost.is_some() {
             return None;
         }
-        let all = self.shared().relaying.vettings.0.lock();
+        let all = self.shared().relaying.vettings.all.lock();
         // It has the libraries that were called for at its login, which a later listing by another need not show.
         let (version, opened) = likeness.opened;
         let is_new = self.freshness().now().since(opened) < STATE_LIFETIME;
@@ -96,6 +106,31 @@ impl<C: Client> RelayedSession<'_, C> {
         !self.talk.has_other_encoding
             && self.staleness().is_zero()
             && self.lender(|_| true, |_| ()).is_some()
+    }
+
+    /// Borrows one, if need be once another session has renewed it. Otherwise all that come meanwhile would be vetted too.
+    pub(super) async fn borrow_in_turn(&mut self) -> bool {
+        loop {
+            let has_new = self.shared().relaying.vettings.has_new.notified();
+            if self.borrow(self.freshness().now()) {
+                return true;
+            }
+            let Some(until) = self.others_renewal() else { return false };
+            if timeout_at(until, has_new).await.is_err() {
+                return false;
+            }
+        }
+    }
+
+    /// If no other session is renewing a lapsed vetting of this one's state, it is taken to be doing so itself.
+    fn others_renewal(&self) -> Option<Instant> {
+        let (Likeness { login, said, .. }, now) = (&self.login.likeness, Instant::now());
+        let (mut all, state) = (self.shared().relaying.vettings.all.lock(), &said.as_ref()?.2);
+        let is_due = |it: &&mut Lent| it.vetted.session == *state && !self.is_current(&it.vetted);
+        let renewal = &mut all.get_mut(login)?.iter_mut().find(is_due)?.renewal;
+        let others = renewal.filter(|until| *until > now);
+        *renewal = others.or(Some(now + RENEWAL_PATIENCE));
+        others
     }
 
     /// Takes another's vetting in the place of one that is missing or old, by its state as that was last said.

@@ -118,7 +118,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 efforts.vettings += 1;
                 let is_in_doubt = self.standing.doubts().has_run
                     || self.talk.may_have_freed && self.talk.has_answerable_names();
-                if !is_in_doubt && self.borrow(self.freshness().now()) || self.recheck().await? {
+                if !is_in_doubt && self.borrow_in_turn().await || self.recheck().await? {
                     return Ok(());
                 }
                 let is_renewal = self.standing.served().is_some_and(|it| it.has_lapsed);

@@ -107,3 +107,18 @@ async fn a_new_schema_or_a_reload_parts_sessions_that_ran_nothing() {
         run(&admin, undo).await;
     }
 }
+
+#[tokio::test]
+async fn sessions_that_find_a_vetting_lapsed_together_renew_it_once() {
+    let (pair, lender, _) = start().await;
+    pair.expect_cached(&lender, READ, "0").await;
+    let crowd = futures::future::join_all((0..20).map(|_| pair.through(0, "app"))).await;
+    let vettings = || pair.cluster.metric(0, "tributary_follow_vettings_total");
+    until("twenty hits with one vetting", async || {
+        sleep(BOUND).await;
+        let before = (vettings(), pair.cached_reads(0));
+        futures::future::join_all(crowd.iter().map(|it| run(it, READ))).await;
+        vettings() == before.0 + 1.0 && pair.cached_reads(0) == before.1 + 20
+    })
+    .await;
+}
