@@ -46,6 +46,8 @@ const TICK: Duration = Duration::from_millis(100);
 /// The shortest between rounds, while no barrier waits. A round costs PostgreSQL and every shard much the same
 /// however little it holds, and a barrier that finds none under way is answered sooner.
 const UNHURRIED: Duration = Duration::from_millis(10);
+/// The same while hits wait. They are few, and each asks for what it needs.
+const UNREAD: Duration = Duration::from_millis(50);
 /// For what is not urgent: storing a position that only keepalives have moved, and trying again.
 const CHORES: Duration = Duration::from_secs(1);
 /// About what a new catalog takes to reach the shards.
@@ -173,7 +175,8 @@ impl Follower {
     /// When a round is due, unless something hurries it.
     fn next_round(&self) -> Instant {
         let probe = self.probed + TICK;
-        if self.backlog.is_empty() { probe } else { probe.min(self.checked.0 + UNHURRIED) }
+        let pause = if self.checked.1.do_hits_wait() { UNREAD } else { UNHURRIED };
+        if self.backlog.is_empty() { probe } else { probe.min(self.checked.0 + pause) }
     }
 
     fn is_round_due(&self) -> bool {
