@@ -125,7 +125,12 @@ async fn automatic_caches_rest_while_they_lose_but_for_costly_reads_and_those_as
     pair.expect_cached(&client, READ, "0").await;
     assert_eq!(pair.cluster.metric(0, "tributary_follow_resting"), 1.0);
     let shown = "SELECT saved_ms >= 0 AND cost_ms > 0 FROM tributary.caches";
-    assert_eq!(answer(&client, shown).await, "t");
+    until("a hit to bear the cost of a write", async || {
+        run(&client, "INSERT INTO log VALUES (1)").await;
+        pair.expect_cached(&client, READ, "0").await;
+        answer(&client, shown).await == "t"
+    })
+    .await;
 }
 
 #[tokio::test]
