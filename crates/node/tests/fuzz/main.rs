@@ -121,9 +121,10 @@ fn random_caches_with_times_as_parameters_agree_with_postgres() {
 fn direct_fills_agree_with_postgres_unless_they_are_faulty() {
     let postgres = Postgres::start();
     let thrifty = Thresholds { keeping_burst: Default::default(), ..Thresholds::default() };
-    for (cache_memory, thresholds, bug) in [
-        (8_000, Thresholds::default(), Bug::DirectFillLags),
-        (64 << 20, thrifty, Bug::StampsMissed),
+    for (cache_memory, thresholds, bugs) in [
+        (8_000, Thresholds::default(), &[][..]),
+        (8_000, thrifty, &[Bug::DirectFillLags]),
+        (64 << 20, thrifty, &[Bug::StampsMissed]),
     ] {
         let agrees = |seed, bug| {
             let script = Script { cache_memory, ..Script::generate(seed) };
@@ -131,7 +132,9 @@ fn direct_fills_agree_with_postgres_unless_they_are_faulty() {
         };
         let seeds = [100, 101, dice::APP_SEEDS, dice::ORM_SEEDS];
         assert_eq!(seeds.map(|seed| agrees(seed, None)), [true; 4]);
-        assert!(seeds.iter().any(|seed| !agrees(*seed, Some(bug))), "{bug} goes unnoticed");
+        for bug in bugs {
+            assert!(seeds.iter().any(|seed| !agrees(*seed, Some(*bug))), "{bug} goes unnoticed");
+        }
     }
 }
 
