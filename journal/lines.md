@@ -34,3 +34,16 @@ Before, that took a hedge that had overtaken it. A call of up to four keys is an
 - A call's answers come together, so a key that needs the disk, or a replica that is catching up, holds up the others in it.
 - Peers may take most of a node's time. They have slices of 1 ms, with a round of hits between two.
 - Uncached statements' calls are as they were: one for each lookup, and refused like the node's own. One of those may be slow by itself, and would hold up a line.
+
+## On real nodes
+
+| | before | with lines |
+| --- | --- | --- |
+| five one-core nodes, in the first seconds of a saturating load: a call's mean, ms | 104, 113 | 5.6, 4.8, and 13.6 under a profiler |
+| the same once warm, with mirrors that do not fit | 14, 41 | 1.9, 2.8 |
+| forty servers, one run each on different machines and with every other change: a call's mean, ms | 58 | 4.5 |
+
+The forty did not collapse past their peak.
+
+Four calls in flight were a guess. On [one of forty](one-of-forty.md), saturated, one run with a single call made 0.4 calls for 100 reads where four made 1.3, and took 35 µs for a read against 39.
+That is within the noise, and its cost in latency was not measured: a question would wait for up to a round trip more. Two is the next thing to try.

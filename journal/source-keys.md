@@ -51,3 +51,44 @@ Sources that the plans probe were meant to be mirrored before any traffic. But t
 The next run on forty servers had no cold start. Where a batch calls fewer than ten nodes, which is up to about thirty, mirrors still come only on demand.
 
 A seed is now a task of its own. It had been polled by its feeder, and so kept its place at the head of the budget's line while that was busy. That was found by reading, and has no test.
+
+## What it gained
+
+**The machine was crowded,** with two to four times as many runnable threads as cores. So trust the counts, and not the times. "Before" is `8825258c`. "After" also has [lines](lines.md), pages and the schedule of epochs,
+so only the rows that differ by a switch show one change by itself. It lacks the mirror's own table of 16 KiB, whose gain is **not measured**. No build had a profile, and no answer was wrong or stale.
+
+[One of forty](one-of-forty.md) at scale 0.002, saturated for 8 s. Each figure is one run.
+
+| storage cache | | µs for a read | reads that call, % | calls for 100 reads |
+| --- | --- | --- | --- | --- |
+| 164 MiB | before | 66 | 4.1 | 4.1 |
+| | after | 40, 39 | 4.1, 4.2 | 1.5, 1.3 |
+| | after, but mirrors keep no past, in turn with that | 50, 47 | 4.6, 4.4 | 1.8, 1.7 |
+| 32 MiB | before | 65 | 12.7 | 13.4 |
+| | after | 45 | 6.2 | 1.7 |
+| 16 MiB | before, which refused 3.6% of reads | 79 | 15.2 | 26 |
+| | after | 85 | 15.4 | 17 |
+| | after, but only lone keys are kept | 92 | 12.2 | 26 |
+
+At 16 MiB, 14 of the new build's 17 calls were to its pod. Those are not batched.
+
+Five nodes of one core at scale 0.005, with eight requests in flight on each connection. The generator's one core was the limit, so the rates say nothing.
+
+| storage cache | | µs for a read | calls for 100 reads | bytes of replies for a read |
+| --- | --- | --- | --- | --- |
+| 400 MiB | before | 55 | 2.1 | 21 |
+| | after | 59 | 2.2 | 34 |
+| 40 MiB, where the index by author does not fit | before | 90, 75 | 7.2, 8.7 | 517, 434 |
+| | after | 74, 96 | 5.0, 5.3 | 162, 131 |
+| | after, but only lone keys are kept | 91 | 6.8 | 356 |
+
+**So five nodes whose mirrors do not fit still lose 20 to 40%.** They call a third less, for a third of the bytes, and no gain in CPU shows. *Wrong guess:* that the calls were the cost.
+A profile at 24 MiB was flat, with RocksDB's blocks and the page cache among its first entries. Three fifths of a feed's authors are on the node's own replicas, whose cache is what mirrors and excerpts leave.
+
+## Next
+
+1. The plan gives whole mirrors up to nine tenths of the memory, by their lookups alone. At 16 MiB that left excerpts 0.7 MB. It should weigh a mirror against the calls that the same bytes would save as excerpts, and against the store's cache.
+2. Send calls to a pod by way of its line.
+3. Keep a node's own keys in use as excerpts too, projected, where the store's cache misses. That is what five nodes lack.
+4. Seed before traffic wherever most keys are on other nodes, and on cache nodes.
+5. Not measured: what saving the past adds to hearing a write, and hearing 600,000 writes a second.
