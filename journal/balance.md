@@ -56,7 +56,32 @@ It does: that the last holder has finished. A writer that takes `LOCK TABLE` com
 
 ## What it gave
 
-With a lightly optimised build, Gitea saved 67% after 15 s of warming, where release builds without warming had lost 7 to 38%.
+These are single runs of `replay`, after 15 s of warming: PostgreSQL's CPU saved, and the median wait over straight. No answer was wrong. No release build was made of the final code,
+so its column is of a lightly optimised one, from before the rounds of 50 ms.
+
+| app | before (release; one or two runs) | the account, with the wrong lock (release) | with warming and the right lock |
+| --- | --- | --- | --- |
+| Lobsters | 99%, 0.26 | 99%, 0.23 | not run |
+| Prisma | 79 and 89%, 1.09 and 0.47 | 90%, 0.45 | not run |
+| Spirit | 81 and 85%, 0.46 and 0.25 | 79%, 0.33 | 85%, 0.35 |
+| Gitea | −7%, 0.78 | −38%, 1.11 | 67%, 0.67 |
+| Redmine | −24 and −13%, 2.8 and 2.3 | −11%, 2.8 | not run |
+| SQLAlchemy | −366 and −292%, 15 and 11 | −46%, 2.4, and −78%, 4.1 beside tests | −43%, 2.45 |
+
+SQLAlchemy's caches rest, and PostgreSQL's log then has the app's own statements and no others. Why those cost 43% more than straight is not known. The hop on shared cores is the likely cause, but PgBouncer was not run beside it.
+Gitea and Redmine were still warming when they were timed. Gitea's fourth pass had 5,097 hits in 5,104 reads.
+
+| PostgreSQL's ms for a page, two runs | straight | before | after |
+| --- | --- | --- | --- |
+| Django, kept connection | 1.34, 1.29 | about 0 | 0.54, 0.23 |
+| Django, a connection for each page | 12.0, 12.4 | 11.0, 11.9 (straight 10.8, 12.2) | 11.6, 11.0 |
+| Django, `ATOMIC_REQUESTS` | 1.45, 1.04 | 1.54, 1.97 (1.03, 1.10) | 1.64, 1.20, all relayed |
+| SQLAlchemy | 0.68, 0.63 | 2.30, 2.71 (0.77, 0.58) | 0.79, 1.06, all relayed |
+
+The aim of at most 15% over straight is still missed for SQLAlchemy. A fifth of a core for following is taken off these, which makes them noisy.
+Sixteen writers beside 30 caches made 7,531 updates a second against 19,084 straight, where the aim was half. That was a run of 4 s, in which they are held until the scales tip.
+
+`gateway/src/relay` went from 11,087 lines to 9,852, but only because 1,691 moved to `scan`. Together they grew.
 
 ## What is left
 

@@ -55,6 +55,8 @@ The recorded application Spirit saved 82%. The other five were not run with cach
 
 ## What is left
 
+[The next step](balance.md) judged transactions whole, charged holds, and split the session.
+
 - **Transactions of cheap reads still lose,** by two to three times. In those runs, two of SQLAlchemy's four shapes were left to PostgreSQL, and none of Django's. The others' means were 0.7 to 2.7 ms, probably since the calls that were timed are the first, beside the copying.
   And one shape that is still served keeps the rest held. Judge a shape by times that are renewed, and a transaction as a whole. With nothing cached at all, the recorded SQLAlchemy pages cost 19% more than straight, all of it for the following.
 - A hit among 400 clients costs an eighth of its query, where the aim was a tenth.
