@@ -156,3 +156,19 @@ These are listed by the author of the changes, and another who read them found t
 | --- | --- | --- |
 | the large `INSERT` in `query/tests/query/paths.rs` | It is refused only with `RETURNING`. | The plain one now succeeds, which `isolation/large.rs` checks. |
 | `a_copy_that_fails_leaves_no_row` | Its `COPY` of 260,000 rows is refused for having one shard key, and with the old hint under `REPEATABLE READ`. It has one more case. | As strict: each must leave no row. |
+
+## For the schedule, pages and judging by the median
+
+Another than their authors read these against their diffs.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `ticks.rs` | A deep tree's writes may take 9 ms more at p99. | Less strict, by design: that is what the schedule costs. |
+| `root_clocks.rs` | It demands more of a correct run. A planted `clock-of-another-term` counts as caught by a mere disagreement of clocks. | Stricter, and less so for that bug. |
+| `thrift.rs` (now `pages.rs`), `residence.rs`, `excerpts.rs` | They follow the pages. One expected failure must now pass. | As strict, or stricter. |
+| `direct_fills_agree_with_postgres_unless_they_are_faulty` | Its bug is planted in a new, thrifty case. | As strict. The old case must still agree. |
+| two in `slowness/judge.rs` | A minority may stay late, where a quarter could. Lateness by chance is counted for each node, and on forty too. | The first follows the design. The second allows about as much. |
+| `a_lock_that_is_free_waits_for_no_barrier_…` | It has a new name, and demands the last holder's commit. | The old one demanded a defect. |
+| `automatic_caches_rest_while_they_lose_…` | It writes and reads until a cache has a cost. | As strict about the figures, but not about when they appear. |
+
+The two for writes of millions of rows were judged only by their author's list above.

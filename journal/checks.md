@@ -1164,3 +1164,35 @@ The main number fell by 17%, from 23,609 reads a second for each core on `6b053e
 
 The same comparison of `123e1427` was inconclusive. In turn, `6b053e90` gave 0, 10,586 and 10,162, and `123e1427` gave 0, 12,087 and 7,369. Both first runs missed the limit on latency, and so scored 0.
 The host was short of CPU, and the last release made under half of its earlier figure. No answer was stale or wrong.
+
+## The schedule, pages, rounds and archives
+
+An outside checker ran on three shared cores, at a load of 40 to 160, with the disks in memory. Each run took about a minute. It gained loads for writes that are made in rounds, for pages, and for
+one write that all nodes read at once, and can give each node a clock of its own. It now also holds each read against what any earlier read has shown.
+
+| build | runs | outcome |
+| --- | --- | --- |
+| `8825258c` | 15 with own tables, on 3 to 18 nodes, with few shards and many. 2 in front of a PostgreSQL. 4 history checks, in both modes. | Nothing was lost or wrong. One history check broke Deadline, by 1.2 s. |
+| pages, before they were merged | 3 and 5 nodes: 245,000 reads of pages, and 24,000 patches | kept |
+| the schedule, before it was merged | 5, 6 and 7 nodes with relays: 2.4 million reads that took their bound from a word | kept |
+| `f414d513` | 6 with own tables, on 3 to 8 nodes. 2 in front of a PostgreSQL. 22 huge writes, against PostgreSQL's results. | Nothing was lost or wrong. One run did not recover in time on its full cores. In another, a statement ended 2.9 s after its timeout, and only two of its huge writes committed. |
+| archives, before they were merged | 5 with kills, pauses, splits and restarts of all, of the nodes and of the archive | The changes added up to the tables, each batch was whole, and 25 restores matched. |
+
+Seven of the runs on `8825258c`, and two of its history checks, were flagged for faults of the checker or its set-up, which were mended. For one, it took a session's reads of its own `local` commits for shown to all.
+Two of those also starved at idle priority. Three other runs had `57014` from uncached reads that were too slow. The first run, on a slow disk, took 71 s to recover.
+
+**The scripts of earlier bugs.** Of 396 on `8825258c`, 387 passed, two of them only once their set-up was put right. Nine showed their defects. Three others were not run.
+Those that had put ten promises in doubt (B4, C3, F11, L5, O1, O11, O16, O25, Q2, S2) all passed, and all but one were run and passed again on `f414d513`. So those marks are gone.
+Four defects that still showed had no known issue, and now have: a long row that takes other keys, a new role that ends kept results, a backfill, and a copy that begins again.
+
+**What was found,** all of it by reading and then aiming:
+
+| defect | shown by | fixed in |
+| --- | --- | --- |
+| `pg_stat_activity` showed the password of a `CREATE ROLE`. | a secure cluster | `aff7f6c9`, and checked |
+| In front of a PostgreSQL, a transaction saw a table change under its lock. | 40 of 40 tries | `787f5a56` |
+| On starved cores, each root of a deep tree found itself slow, and handed over: five times in 20 s. | a history check, where writes resumed after 2.75 s | `346ee6ce` |
+| An archive joined two histories after an accepted loss, or after all disks were put back. A restore then had abandoned rows and lacked acknowledged ones. | 5 of 5 tries | |
+
+**The history check** now judges Pools with `--follow`, and by what reads have shown. It caught `nobody-waits` in 23 runs of 23, and with its new large writes `rounds-commit-apart` in 11 of 11.
+With `--relays`, five nodes keep a schedule. That caught `released-when-announced` in only four runs of five, so no test demands it. Its three new fault tests were each run five times, and the one above failed once.
