@@ -25,6 +25,19 @@
 - **Replicas kept every prepared round in memory.** A prepare now keeps an outline, and its record is read from the store when it is needed.
 - **A row lock waited for any round** that covered its hash, whatever the table.
 
+## Measured
+
+Single runs of builds without a profile, on an overloaded machine. The last two had their data in memory.
+
+| | |
+| --- | --- |
+| `pgbench -i -s 10`, three nodes of one core | 53 s, of which 30 for the primary keys, which then went one batch at a time |
+| an `UPDATE` of 250,000 threads beside a site's traffic, three nodes | 35 to 41 s, with 6 to 8 bad seconds when it showed, before [pulls were abridged](rounds.md#the-moment-when-it-shows) |
+| `pgbench -i -s 100`, three nodes | Ten million rows committed after 161 s, and no node passed 1.2 GB. It was stopped during the primary keys, for want of room. |
+| an `INSERT … SELECT` of five million narrow rows, one node of four cores, beside 50 writes a second | It succeeded, in about 70 s. An `UPDATE` of them all had not ended when the run did, about 100 s later. The node never passed 490 MB, and none of 8,649 other writes took over 250 ms. |
+
+**Not measured:** an `UPDATE` or `DELETE` of millions of rows to its end, five nodes, primary keys in parallel batches, and three batches of a `COPY` in flight.
+
 ## What went wrong
 
 - `pgbench` sends a message for each row, and `COPY` handled each alone: the first 250,000 rows took longer than the other 750,000. Messages are now gathered.
