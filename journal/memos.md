@@ -1,5 +1,7 @@
 # Replies without circuits
 
+Memos have since been replaced by [pages](pages.md).
+
 ## The problem
 
 Direct fills gained the three other applications nothing. At `ff84a342`, saturated on three cores, they still built a circuit for nearly every key. And a prototype

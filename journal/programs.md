@@ -85,6 +85,8 @@ The table was measured so. The patch lets it grow by a quarter, but **that last 
 
 ## Next
 
+The first four have since been done: see [pages](pages.md).
+
 1. Finish that patch, and keep old versions by evicting instead. Check the latter against a post that reaches many feeds, which is why they are forgotten early.
 2. Find what still takes the slow way when it goes back: 13 fills for 100 reads, of which about 10 fetch a cold key.
 3. Pages. A program's `Reads` are a page's marks, with its body's first. A decoration's distinct keys and its index of kinds are the slots. The writer in `render.rs` has yet to note their offsets.
