@@ -42,6 +42,12 @@ A node whose views are late then pays by itself, and only for results that are n
 
 A shard already refused writes once its reports had waited 2 s. It now also does once an epoch has been here unreleased for 3.75 s, which is longer than any node is waited for. Such writes could only end in doubt.
 
+## A dead node's lease
+
+The root asked the voters every 20 ms whether an awaited node's lease had run out. They now say how long it has left, and the root asks again then. A simulated write beside a death had taken 270 ms, against a test's limit of 266.
+
+*Not explained:* for a while the two stories of a long lease that is taken for a short one missed their planted bug. They catch it again, at every offset, and we did not find which change mattered.
+
 ## Seats
 
 The sequencer's seats move off shared machines, and to nodes that are only voters (`fleet/src/placement.rs`). Among six stores or fewer, stores keep theirs.
