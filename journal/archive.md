@@ -52,6 +52,13 @@ which were ten seconds apart. They now also move after a quarter of that many by
 
 Apache Flink 1.20.1 read `changes --table posts --rows-only` as `debezium-json`: 253,008 events of nine types of column. Its count, sums and distinct counts were those of the cluster. That was one run by hand, and no test repeats it.
 
+### An archive spliced two histories
+
+An independent check put old disks back under an archived cluster, and wrote on. The archive noticed nothing, and restored 300 abandoned rows beside 1,200 of 1,500 new ones: a state that never was. It had gone by the catalog's notes of losses.
+But when the sequencer goes back with its shards, nothing is noted, and epochs and positions are simply used again. A client's token already answers that question, so each cut now has one, and the notes are no longer read.
+A node gives cuts or changes only if it vouches for the token, a page of the trail ends at the cut that was vouched for, and a backup gets its name only once the log has passed it on the same history.
+The archive then ends with an error, since its files are named by epochs that would now mean two things. The figures below are from before this, when a page could run ahead of its cut.
+
 ## Measured
 
 A development build, with its assertions. Three nodes of one thread and three shards shared three cores with the client and the archive, on a machine with a load of over 100. So only large differences mean anything.
@@ -79,5 +86,5 @@ The trail's cost is lost in that noise, and is not known. It is one more put for
 - The archive holds a transaction in memory from its prepares to its commit, so a write of millions of rows takes that much.
 - No metric says how far behind an archive is, or that it has been dropped. Only its own log does.
 - The bookmarks' type (`Trail`) is not among the pinned ones yet.
-- Untested: a rebuilt sequencer or an accepted loss under an archive, and a backup that is taken while a `UNIQUE` is being added. Each has code: the first skips cuts that go back, the second makes a gap, and the third has the restore mend the claims.
+- Untested: a rebuilt sequencer under an archive, and a backup that is taken while a `UNIQUE` is being added. The first skips cuts that go back, or ends the archive. The second has the restore mend the claims.
 - The cost to writers, in a release build on a quiet machine.

@@ -57,6 +57,7 @@ struct Read {
     since: Position,
     from: Spot,
     moment: Moment,
+    token: String,
 }
 
 requests! {
@@ -79,17 +80,25 @@ pub(crate) fn serve(host: &Host, cluster: &Cluster, service: Arc<Service>) {
         let unavailable = Failure::Unavailable(asking.shard);
         this.spawn(async move { responder.reply(marked.await.ok().flatten().ok_or(unavailable)) });
     });
-    let (this, turns) = (host.clone(), Arc::new(Semaphore::new(READS)));
+    let (this, cluster, turns) = (host.clone(), cluster.clone(), Arc::new(Semaphore::new(READS)));
     host.on_request(move |_, request: Read, responder| {
         let shard = request.asking.shard;
         let Some(reader) = service.reader(shard).filter(|_| request.asking.cluster == id) else {
             return responder.reply(Err(Failure::Unavailable(shard)));
         };
-        let (host, turns) = (this.clone(), turns.clone());
+        let (host, cluster, turns) = (this.clone(), cluster.clone(), turns.clone());
         this.spawn(async move {
-            _ = timeout(CATCH_UP, reach(&reader, request.moment.position)).await;
+            let Read { asking, since, from, moment, token } = request;
+            let reached = async {
+                cluster.wait_epoch(moment.epoch).await;
+                reach(&reader, moment.position).await
+            };
+            _ = timeout(CATCH_UP, reached).await;
+            // A cluster that has gone back to old disks uses the same positions for other entries.
+            if !cluster.read_token(&token).is_ok_and(|it| cluster.vouches_for(it)) {
+                return responder.reply(Err(Failure::Unavailable(shard)));
+            }
             let _turn = turns.acquire().await;
-            let Read { asking, since, from, moment } = request;
             let page = host.blocking(move || reader.trail((asking.reader, since), from, &moment));
             responder.reply(page.await.map_err(|failure| match failure {
                 ReadFailure::TooOld => Failure::Gone(shard),
@@ -141,6 +150,8 @@ pub struct Link {
     /// Names its bookmarks.
     pub reader: u64,
     pub membership: Membership,
+    /// Of the latest epoch that it has read, or is reading. Only a node that vouches for that gives it changes.
+    pub token: Option<String>,
 }
 
 impl Link {
@@ -227,7 +238,8 @@ impl Tail {
             return Ok(());
         }
         let (asking, since, from) = (link.asking(self.shard), self.position, self.next);
-        let read = Read { asking, since, from, moment: moment.clone() };
+        let token = link.token.clone().unwrap_or_default();
+        let read = Read { asking, since, from, moment: moment.clone(), token };
         let (replica, page) = link.ask(self.shard, self.replica.as_ref(), read).await?;
         let pieces = page.pieces.into_iter().map(|(at, piece)| Some((at, Piece::decode(piece)?)));
         self.fetched = pieces.collect::<Option<_>>().ok_or(Failure::Gone(self.shard))?;

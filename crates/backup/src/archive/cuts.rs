@@ -11,6 +11,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 use tributary_epoch::{Cluster, Epoch, Membership, Moment, ShardId, State};
 use tributary_host::{Host, requests};
 use tributary_schema::{Catalog, SequenceId};
@@ -24,16 +25,20 @@ pub const INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 /// Past this, the older half is thinned out.
 const KEPT_BYTES: usize = 8 << 20;
+/// For a node to find out whether an archive is of its own history.
+const PATIENCE: Duration = Duration::from_millis(1500);
 const MOST_IN_A_REPLY: usize = 64;
 
 requests! {
-    AskCuts("backup.cuts", Data) -> Reply<Cuts>;
+    AskCuts("backup.cuts", Data) -> Reply<Option<Cuts>>;
 }
 
-/// Asks for those after an epoch, or else for the newest.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+/// Asks for those after an epoch, or else for the newest. There are none if the `token`'s epoch is not in the
+/// cluster's past.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct AskCuts {
     pub cluster: u64,
+    pub token: Option<String>,
     pub after: Option<Epoch>,
     /// The version of the catalog that need not be sent.
     pub catalog: Option<u64>,
@@ -56,6 +61,7 @@ pub struct Cuts {
 pub struct NodeCut {
     pub epoch: Epoch,
     pub time: i64,
+    pub token: String,
     pub moments: Vec<(ShardId, Moment)>,
     pub drawn: Arc<BTreeMap<SequenceId, u64>>,
 }
@@ -64,7 +70,7 @@ impl NodeCut {
     fn bytes(&self) -> usize {
         let committed = self.moments.iter().map(|(_, it)| size_of_val(&it.committed[..]));
         let moments = size_of_val(&self.moments[..]) + committed.sum::<usize>();
-        size_of::<NodeCut>() + moments + 16 * self.drawn.len()
+        size_of::<NodeCut>() + self.token.len() + moments + 16 * self.drawn.len()
     }
 }
 
@@ -84,7 +90,8 @@ impl Memory {
         let moments = shards.into_iter().map(|(shard, it)| {
             (shard, Moment { epoch, position: it.position, committed: it.committed() })
         });
-        let cut = NodeCut { epoch, time: time as i64, moments: moments.collect(), drawn };
+        let token = cluster.print_token(cluster.issue(epoch));
+        let cut = NodeCut { epoch, token, time: time as i64, moments: moments.collect(), drawn };
         while self.cuts.pop_back_if(|(last, _)| last.epoch >= epoch).is_some() {}
         self.bytes += cut.bytes();
         self.cuts.push_back((cut, schema.catalog.clone()));
@@ -115,6 +122,13 @@ impl Memory {
     }
 }
 
+/// It is not if the cluster has gone back to old disks since, or an operator has accepted a loss of writes.
+async fn is_past(cluster: &Cluster, token: Option<&str>) -> bool {
+    let Some(token) = token else { return true };
+    let Ok(token) = cluster.read_token(token) else { return false };
+    cluster.vouches_for(token) || cluster.redeem(token).await.is_ok()
+}
+
 pub fn serve(host: &Host, cluster: &Cluster, shards: &Shards) {
     let memory = Arc::new(Mutex::new(Memory::default()));
     let (this, asked, remembered) = (host.clone(), cluster.clone(), memory.clone());
@@ -124,12 +138,20 @@ pub fn serve(host: &Host, cluster: &Cluster, shards: &Shards) {
         } else if asked.is_cut_off() {
             return responder.reply(Err("it cannot reach the sequencer".into()));
         }
-        let mut memory = remembered.lock();
-        // Not otherwise, or an archive that keeps up would get a cut for each of its questions.
-        if ask.after.is_none() || memory.cuts.is_empty() {
-            memory.note(&this, &asked);
-        }
-        responder.reply(Ok(memory.answer(ask, Arc::clone(&asked.membership()))));
+        let (host, cluster, memory) = (this.clone(), asked.clone(), remembered.clone());
+        this.spawn(async move {
+            match timeout(PATIENCE, is_past(&cluster, ask.token.as_deref())).await {
+                Ok(true) => {}
+                Ok(false) => return responder.reply(Ok(None)),
+                Err(_) => return responder.reply(Err("it is behind the archive".into())),
+            }
+            let mut memory = memory.lock();
+            // Not otherwise, or an archive that keeps up would get a cut for each of its questions.
+            if ask.after.is_none() || memory.cuts.is_empty() {
+                memory.note(&host, &cluster);
+            }
+            responder.reply(Ok(Some(memory.answer(ask, Arc::clone(&cluster.membership())))));
+        });
     });
     let (this, cluster, shards) = (host.clone(), cluster.clone(), shards.clone());
     host.spawn(async move {

@@ -3,7 +3,8 @@
 //! A backup need not be of a cut. A batch says what each row is afterwards, so one that begins before the backup's
 //! epoch and ends after it can be applied all the same.
 //!
-//! Invariant: after a gap, nothing is written as if it followed on. The log begins anew, with a new backup.
+//! Invariant: after a gap, nothing is written as if it followed on. The log begins anew, with a new backup. And all that
+//! is written is of one history: a cluster that has gone back uses its epochs again, so its archive ends.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -70,14 +71,16 @@ pub enum News {
 }
 
 /// The epochs between which the archive has every change, synced.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Unbroken {
     since: u64,
     through: u64,
+    /// Of the second.
+    token: String,
 }
 
-/// Keeps the archive at `path` of the cluster that `peer` is in. It ends only if the archive cannot be written, and
-/// may be dropped or killed at any moment.
+/// Keeps the archive at `path` of the cluster that `peer` is in. It ends only if the archive cannot be written, or the
+/// cluster has lost writes. It may be dropped or killed at any moment.
 pub async fn record(
     host: &Host,
     peer: &Address,
@@ -94,6 +97,7 @@ pub async fn record(
         cluster: claim.cluster,
         reader: claim.reader,
         membership: found.membership,
+        token: None,
     };
     let (unbroken, node) = (watch::Sender::new(None), watch::Sender::new(peer.clone()));
     let source = Source { link, node: &node, tell: &tell, is_troubled: false, catalog: None };
@@ -115,6 +119,7 @@ pub async fn stop(host: &Host, peer: &Address, path: &Path) -> Result<()> {
             cluster: claim.cluster,
             reader: claim.reader,
             membership: found.membership,
+            token: None,
         };
         // A shard may have split meanwhile, and left its child a bookmark.
         if std::mem::replace(&mut done, link.membership.shards().len()) == done {
@@ -137,7 +142,7 @@ async fn back_up(
     let (mut newest, mut due) = (newest, Instant::now() + options.backup_every.saturating_sub(age));
     loop {
         sleep(RETRY).await;
-        let Some(Unbroken { since, through }) = *unbroken.borrow() else { continue };
+        let Some(Unbroken { since, through, token }) = unbroken.borrow().clone() else { continue };
         if newest.is_some_and(|it| it >= since) && Instant::now() < due {
             directory.prune(options.keep, through)?;
             sleep(BACKUP_RETRY.min(due - Instant::now())).await;
@@ -148,9 +153,16 @@ async fn back_up(
         let out = move || file.set_len(0).and(file.rewind()).map(|()| BufWriter::new(file));
         match crate::take(host, &peer, out, options.rate, |_| {}).await {
             Ok((manifest, totals)) => {
+                // It is of the history that the log had before it, and the log gets past it on that same history.
+                let token = newest_token(host, node, manifest.cluster, token).await?;
+                let is_past = |it: &Option<Unbroken>| {
+                    it.as_ref().is_some_and(|it| it.through >= manifest.epoch)
+                };
+                unbroken.subscribe().wait_for(is_past).await?;
+                newest_token(host, node, manifest.cluster, token).await?;
                 directory.publish(partial, Kind::Backup, manifest.epoch)?;
                 (newest, due) = (Some(manifest.epoch), Instant::now() + options.backup_every);
-                directory.prune(options.keep, through)?;
+                directory.prune(options.keep, manifest.epoch)?;
                 tell(News::BackedUp(manifest.epoch, totals));
             }
             Err(error) => {
@@ -159,6 +171,23 @@ async fn back_up(
                 sleep(BACKUP_RETRY).await;
             }
         }
+    }
+}
+
+/// Fails unless the `earlier` one is in the cluster's past.
+async fn newest_token(
+    host: &Host,
+    node: &watch::Sender<Address>,
+    cluster: u64,
+    earlier: String,
+) -> Result<String> {
+    let request = AskCuts { cluster, token: Some(earlier), after: None, catalog: None };
+    loop {
+        let peer = node.borrow().clone();
+        if let Ok(cuts) = ask(host, &peer, request.clone(), NODE_PATIENCE).await {
+            return Ok(cuts.ok_or(Diverged)?.cuts.pop().context("a node has no epoch")?.token);
+        }
+        sleep(RETRY).await;
     }
 }
 
@@ -173,18 +202,21 @@ async fn follow(
         None => source.begin(max_lag, None).await?,
     };
     loop {
+        source.link.token = Some(last.1.cut.token.clone());
         let mut recorder = Recorder::new(directory, source.link.cluster, last)?;
         (source.tell)(News::Following(recorder.standing.cut.epoch));
         let Err(error) = recorder.run(&mut source, max_lag, unbroken).await;
-        ensure!(error.is::<Failure>() || error.is::<Diverged>(), error);
         recorder.sync()?;
+        ensure!(error.is::<Failure>(), error);
         (source.tell)(News::Gap(recorder.standing.cut.epoch, error.to_string()));
         last = source.begin(max_lag, Some(&recorder.standing.cut)).await?;
     }
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("the cluster has lost writes, with an operator's consent")]
+#[error(
+    "the cluster has lost writes or gone back to old disks, so this archive ends here: keep it for restores, and begin another in a new directory"
+)]
 struct Diverged;
 
 /// The cluster, as an archive talks to it.
@@ -197,10 +229,6 @@ struct Source<'a> {
     is_troubled: bool,
     /// That of the last cuts.
     catalog: Option<Arc<Catalog>>,
-}
-
-fn losses(catalog: &Catalog) -> u64 {
-    catalog.losses.values().fold(0, |sum: u64, it| sum.wrapping_add(it.through))
 }
 
 fn drawn(cut: &NodeCut) -> Arc<Drawn> {
@@ -228,14 +256,15 @@ impl Source<'_> {
     }
 
     /// Also learns where the shards are now. Leaves the catalog of the cuts in `self.catalog`.
-    async fn cuts(&mut self, after: Option<Epoch>) -> Cuts {
+    async fn cuts(&mut self, after: Option<Epoch>) -> Result<Cuts> {
         loop {
             match self.ask_around(after).await {
                 Ok(mut cuts) => {
                     self.link.membership = Membership::clone(&cuts.membership);
                     self.catalog = cuts.catalog.take().or(self.catalog.take());
-                    return cuts;
+                    return Ok(cuts);
                 }
+                Err(error) if error.is::<Diverged>() => return Err(error),
                 Err(error) => self.wait_out(error).await,
             }
         }
@@ -243,13 +272,15 @@ impl Source<'_> {
 
     async fn ask_around(&self, after: Option<Epoch>) -> Result<Cuts> {
         let catalog = self.catalog.as_ref().map(|it| it.version);
-        let (request, mut nodes) =
-            (AskCuts { cluster: self.link.cluster, after, catalog }, stores(&self.link.membership));
+        let (request, mut nodes) = (
+            AskCuts { cluster: self.link.cluster, token: self.link.token.clone(), after, catalog },
+            stores(&self.link.membership),
+        );
         nodes.sort_by_key(|it| *it != *self.node.borrow());
         let (mut answers, mut failure) = (Vec::new(), anyhow!("no node has a shard"));
         for node in nodes {
-            match ask(&self.link.host, &node, request, NODE_PATIENCE).await {
-                Ok(cuts) => answers.push((node, cuts)),
+            match ask(&self.link.host, &node, request.clone(), NODE_PATIENCE).await {
+                Ok(cuts) => answers.push((node, cuts.ok_or(Diverged)?)),
                 Err(error) => failure = error,
             }
             if answers.len() == NODES_ASKED
@@ -268,7 +299,7 @@ impl Source<'_> {
     async fn begin(&mut self, most_bytes: u64, last: Option<&Cut>) -> Result<(u64, Standing)> {
         let mut starts = BTreeMap::new();
         loop {
-            let cut = self.cuts(None).await.cuts.pop().context("a node has no epoch")?;
+            let cut = self.cuts(None).await?.cuts.pop().context("a node has no epoch")?;
             let new = Vec::from_iter(
                 cut.moments.iter().map(|it| it.0).filter(|it| !starts.contains_key(it)),
             );
@@ -299,7 +330,7 @@ impl Source<'_> {
                     (cut.epoch.0, last.map_or(cut.time, |it| it.time.max(cut.time)));
                 let definitions = Arc::new(Definitions::of(catalog, &BTreeMap::new()));
                 let (drawn, cut) =
-                    (drawn(&cut), Cut { epoch, time, losses: losses(catalog), shards });
+                    (drawn(&cut), Cut { epoch, time, token: cut.token.clone(), shards });
                 return Ok((epoch, Standing { cut, definitions, drawn }));
             }
             sleep(INTERVAL).await;
@@ -373,7 +404,7 @@ impl<'a> Recorder<'a> {
         // Its node may be behind, and then has cuts that are passed over.
         let mut seen = Epoch(self.standing.cut.epoch);
         loop {
-            let Cuts { cuts, has_more, .. } = source.cuts(Some(seen)).await;
+            let Cuts { cuts, has_more, .. } = source.cuts(Some(seen)).await?;
             for cut in &cuts {
                 self.add(source, cut).await?;
                 seen = cut.epoch;
@@ -384,6 +415,7 @@ impl<'a> Recorder<'a> {
             source.is_troubled = false;
             unbroken.send_replace(Some(Unbroken {
                 since: self.unbroken_since,
+                token: self.standing.cut.token.clone(),
                 through: self.standing.cut.epoch,
             }));
             if self.segment.bytes >= SEGMENT_BYTES {
@@ -424,7 +456,7 @@ impl<'a> Recorder<'a> {
     /// Writes the batch that leads to `cut`.
     async fn add(&mut self, source: &mut Source<'_>, cut: &NodeCut) -> Result<()> {
         let catalog = source.catalog.clone().context("a node has no catalog")?;
-        ensure!(losses(&catalog) == self.standing.cut.losses, Diverged);
+        source.link.token = Some(cut.token.clone());
         // A sequencer that has been rebuilt may take a moment to hear how far each shard is.
         let reaches = |(shard, tail): (&ShardId, &Tail)| {
             cut.moments
@@ -460,8 +492,12 @@ impl<'a> Recorder<'a> {
         if next.drawn != self.standing.drawn {
             self.segment.write(&Record::Drawn(Drawn::clone(&next.drawn)))?;
         }
-        next.cut =
-            Cut { epoch: cut.epoch.0, time: cut.time.max(next.cut.time), shards, ..next.cut };
+        next.cut = Cut {
+            epoch: cut.epoch.0,
+            time: cut.time.max(next.cut.time),
+            shards,
+            token: cut.token.clone(),
+        };
         self.segment.write(&Record::End(next.cut.clone()))?;
         self.standing = next;
         Ok(())
@@ -481,8 +517,9 @@ impl<'a> Recorder<'a> {
                 Err(failure @ Failure::Unavailable(_)) => {
                     source.wait_out(failure).await;
                     // Its replicas may have moved.
-                    if let Ok(cuts) = source.ask_around(None).await {
-                        source.link.membership = Membership::clone(&cuts.membership);
+                    match source.ask_around(None).await {
+                        Ok(cuts) => source.link.membership = Membership::clone(&cuts.membership),
+                        Err(error) => ensure!(!error.is::<Diverged>(), error),
                     }
                     continue;
                 }

@@ -37,8 +37,8 @@ pub struct Cut {
     pub epoch: u64,
     /// In microseconds since 1970. No write that began later is in it.
     pub time: i64,
-    /// It changes whenever an operator accepts that a shard has lost writes.
-    pub losses: u64,
+    /// As a client would be given it. It tells this epoch from one of the same number in another history.
+    pub token: String,
     pub shards: Vec<Place>,
 }
 

@@ -327,3 +327,55 @@ async fn old_files_are_deleted_and_one_directory_has_one_writer_and_one_cluster(
     World::restored(5, &Replay::find(dir, Until::End).unwrap()).await.audit().await;
     assert!(refusal(&World::start(6, 3, 1).await).await.contains("another cluster"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_archive_ends_when_its_cluster_goes_back_to_old_disks() {
+    // With few writes the cluster stays short of the archive's epoch, and with many it uses that number again.
+    for (is_away, writes) in [(true, 5), (true, 300), (false, 5), (false, 300)] {
+        let (world, dir) = (World::bank(7).await, tempfile::tempdir().unwrap());
+        let (dir, peer) = (dir.path(), "n0:1".into());
+        let note = async |node: &Node, body: &str, times| {
+            let sql = format!("INSERT INTO notes (body) VALUES ('{body}')");
+            for _ in 0..times {
+                while node.gateway.session().execute(&sql, &[]).await.is_err() {
+                    sleep(SECOND / 10).await;
+                }
+            }
+        };
+        world.query("CREATE TABLE notes (id serial PRIMARY KEY, body text)").await;
+        world.archive(dir, &USUAL, sleep(3 * SECOND)).await;
+        let old = Vec::from_iter(
+            world
+                .disks
+                .iter()
+                .map(|it| (Arc::new(it.0.crash_image()), Arc::new(it.1.crash_image()))),
+        );
+        let abandon = async {
+            note(&world.nodes[0], "abandoned", 100).await;
+            sleep(2 * SECOND).await;
+        };
+        world.archive(dir, &USUAL, abandon).await;
+        let go_back = async {
+            sleep(SECOND).await;
+            world.nodes.iter().for_each(|it| world.network.kill(it.host.address()));
+            let starting = (0..3).map(|node| boot(&world.network, node, &old[node]));
+            note(&futures::future::join_all(starting).await[0], "new", writes).await;
+        };
+        let options = &Options { backup_every: Duration::ZERO, ..USUAL };
+        let archiving =
+            timeout(120 * SECOND, archive::record(&world.operator, &peer, dir, options, drop));
+        let ended = match is_away {
+            true => {
+                go_back.await;
+                archiving.await
+            }
+            false => tokio::join!(archiving, go_back).0,
+        };
+        assert!(ended.expect("it goes on").unwrap_err().to_string().contains("a new directory"));
+        world.network.shut_down();
+        let restored = World::restored(8, &Replay::find(dir, Until::End).unwrap()).await;
+        let found = restored.query("SELECT body, count(*) FROM notes GROUP BY 1").await;
+        assert_eq!(found, [["abandoned".into(), Value::Int(100)]], "{is_away} {writes}");
+        restored.network.shut_down();
+    }
+}

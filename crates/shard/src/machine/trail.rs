@@ -277,7 +277,7 @@ impl Reader {
         Ok(trail.and_then(|it| Some(it.bookmarks.get(&reader)?.after)))
     }
 
-    /// The trail `from` there on, for a `reader` that is on its way to `moment` and relies on all after `since`.
+    /// The trail `from` there up to `moment`, for a `reader` that relies on all after `since`.
     /// `TooOld` if some of that is no longer kept, or has been lost. It may block.
     pub(crate) fn trail(
         &self,
@@ -293,12 +293,14 @@ impl Reader {
             if !is_kept || status.lost_through > since {
                 return Err(ReadFailure::TooOld);
             }
+            // What comes later may yet be lost with the disks, and be replaced by other entries.
+            let last = moment.position.max(from.0);
             let mut page =
-                TrailPage { pieces: Vec::new(), next: just_after(status.applied).max(from) };
-            let (keys, mut bytes) = (range(&self.0.layout, from, status.applied.max(from.0)), 0);
+                TrailPage { pieces: Vec::new(), next: just_after(moment.position).max(from) };
+            let (keys, mut bytes) = (range(&self.0.layout, from, last), 0);
             store.scan(&keys.start, &keys.end, Order::Forward, &mut |key, piece| {
                 let spot = spot_of(key);
-                if spot.0 > status.applied {
+                if spot.0 > moment.position {
                     return ControlFlow::Break(());
                 } else if bytes >= PAGE_BYTES {
                     page.next = spot;
