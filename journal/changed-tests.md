@@ -172,3 +172,5 @@ Another than their authors read these against their diffs.
 | `automatic_caches_rest_while_they_lose_…` | It writes and reads until a cache has a cost. | As strict about the figures, but not about when they appear. |
 
 The two for writes of millions of rows were judged only by their author's list above.
+
+`kill_among_large_writes`, which is new, was then given twice the limits on time. In CI, beside a release build, one shard's small writes took 2.09 s to resume. Even before the kill, some had passed their timeout of 500 ms.

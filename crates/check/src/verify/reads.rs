@@ -37,6 +37,11 @@ impl Knowledge {
         self.versions.get(&line).copied().unwrap_or((0, Promise::Forward))
     }
 
+    /// A snapshot or a backup need only be fresh as of its start.
+    fn as_of(&self, call: &Call) -> Micros {
+        self.snapshot_began.or(self.is_backup.then_some(self.frontier)).unwrap_or(call.span.start)
+    }
+
     fn learn(&mut self, line: Line, version: Version, promise: Promise) {
         if version > self.of(line).0 {
             self.versions.insert(line, (version, promise));
@@ -281,7 +286,7 @@ impl Judge<'_> {
         };
         self.check_floor(call, line, newest, session)?;
         let least = session.of(line).0.max(timeline.settled_before(session.frontier));
-        let common = timeline.settled_before(call.span.start.saturating_sub(SECOND));
+        let common = timeline.settled_before(session.as_of(call).saturating_sub(SECOND));
         let [oldest, evident] =
             [least, common].map(|least| share.oldest(least.min(newest)).unwrap_or(newest));
         Ok(Sighting { line, oldest, evident, newest })
