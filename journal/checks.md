@@ -1176,6 +1176,7 @@ one write that all nodes read at once, and can give each node a clock of its own
 | pages, before they were merged | 3 and 5 nodes: 245,000 reads of pages, and 24,000 patches | kept |
 | the schedule, before it was merged | 5, 6 and 7 nodes with relays: 2.4 million reads that took their bound from a word | kept |
 | `f414d513` | 6 with own tables, on 3 to 8 nodes. 2 in front of a PostgreSQL. 22 huge writes, against PostgreSQL's results. | Nothing was lost or wrong. One run did not recover in time on its full cores. In another, a statement ended 2.9 s after its timeout, and only two of its huge writes committed. |
+| `0491b8a8`, with assertions | At idle priority, beside CI: 3 with own tables, and 1 in front of a PostgreSQL | Nothing was lost or wrong. On eight nodes, three statements ended late, and the run did not recover in time, though every node was up. Starvation is likely, but was not shown. |
 | archives, before they were merged | 5 with kills, pauses, splits and restarts of all, of the nodes and of the archive | The changes added up to the tables, each batch was whole, and 25 restores matched. |
 
 Seven of the runs on `8825258c`, and two of its history checks, were flagged for faults of the checker or its set-up, which were mended. For one, it took a session's reads of its own `local` commits for shown to all.
@@ -1190,9 +1191,10 @@ Four defects that still showed had no known issue, and now have: a long row that
 | defect | shown by | fixed in |
 | --- | --- | --- |
 | `pg_stat_activity` showed the password of a `CREATE ROLE`. | a secure cluster | `aff7f6c9`, and checked |
-| In front of a PostgreSQL, a transaction saw a table change under its lock. | 40 of 40 tries | `787f5a56` |
+| In front of a PostgreSQL, a transaction saw a table change under its lock. | 40 of 40 tries | `787f5a56`, and checked |
 | On starved cores, each root of a deep tree found itself slow, and handed over: five times in 20 s. | a history check, where writes resumed after 2.75 s | `346ee6ce` |
-| An archive joined two histories after an accepted loss, or after all disks were put back. A restore then had abandoned rows and lacked acknowledged ones. | 5 of 5 tries | |
+| An archive joined two histories after an accepted loss, or after all disks were put back. A restore then had abandoned rows and lacked acknowledged ones. | 5 of 5 tries | `e9151153`, which only its author has run |
 
 **The history check** now judges Pools with `--follow`, and by what reads have shown. It caught `nobody-waits` in 23 runs of 23, and with its new large writes `rounds-commit-apart` in 11 of 11.
 With `--relays`, five nodes keep a schedule. That caught `released-when-announced` in only four runs of five, so no test demands it. Its three new fault tests were each run five times, and the one above failed once.
+In CI the new verdict then blamed correct reads once, since it judged a read in a snapshot by its own time. That is mended in `a12835dd`.
