@@ -39,7 +39,7 @@ CLASSES = {
     "other": r"",
 }
 # How clients' reads were answered. These add up to all of them.
-WAYS = ["hit", "repeated", "filled", "fetched", "forwarded", "failed"]
+WAYS = ["hit", "filled", "fetched", "forwarded", "failed"]
 # What else they caused.
 FOR_EACH_READ = [
     "cache_hits_total",
