@@ -174,3 +174,5 @@ Another than their authors read these against their diffs.
 The two for writes of millions of rows were judged only by their author's list above.
 
 `kill_among_large_writes`, which is new, was then given twice the limits on time. In CI, beside a release build, one shard's small writes took 2.09 s to resume. Even before the kill, some had passed their timeout of 500 ms.
+That loosened a fault test to make it pass, so **it was put back**, and the stall is an open bug. Five of six shards resumed within 0.6 s, and no large write was running. Only the rows of one shard key waited.
+The logs do not say for what: an undecided prepare, a lock's tenancy, or the last large write's outcomes. Ten reruns took 0.25 to 0.64 s on four cores, and up to 1.45 s on two.

@@ -166,8 +166,7 @@ survives! {
     kill_among_thrifty_nodes: "--fault kill --seed 1 --thrifty",
     kill_under_joins: "--fault kill --seed 3 --joins",
     kill_among_migrations_and_open_transactions: "--fault kill --seed 0 --traps migrate,truncate,rename",
-    // Even with no fault, small writes can wait half a second behind the large ones of their shard.
-    kill_among_large_writes: "--fault kill --seed 1 --traps large --slack 2",
+    kill_among_large_writes: "--fault kill --seed 1 --traps large",
     kill_during_a_lone_constraint: "--fault kill --seed 2 --traps constrain",
     isolation_under_searches_and_sums: "--fault isolate --seed 1 --traps search,sum",
     kill_among_parents_and_children: "--fault kill --seed 2 --foreign-keys",
