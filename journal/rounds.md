@@ -82,3 +82,4 @@ What remained, with 50,000 rows, was applying (22%, half of it outcomes) and com
 - **Rows of one shard hash are still one entry.** Their sources depend on each other, so a later round would have to see the earlier ones.
 - The limit of 96 MiB was the gateway's memory: see [spools](spools.md).
 - Ordinary transactions could lock only their own tables too. That changes what old entries do, so it needs new rules.
+- **Once, writes to one shard resumed 2.09 s after a kill,** in `kill_among_large_writes` on an overloaded machine. No large write ran for the first 1.4 s of that, and the other shards took under 0.7 s. The cause is not known: an undecided prepare, an awaited tenancy, or the outcomes of the last large write. Ten reruns took 0.25 to 0.64 s on four cores, and up to 1.45 s on two.
