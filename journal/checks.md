@@ -1176,7 +1176,8 @@ one write that all nodes read at once, and can give each node a clock of its own
 | pages, before they were merged | 3 and 5 nodes: 245,000 reads of pages, and 24,000 patches | kept |
 | the schedule, before it was merged | 5, 6 and 7 nodes with relays: 2.4 million reads that took their bound from a word | kept |
 | `f414d513` | 6 with own tables, on 3 to 8 nodes. 2 in front of a PostgreSQL. 22 huge writes, against PostgreSQL's results. | Nothing was lost or wrong. One run did not recover in time on its full cores. In another, a statement ended 2.9 s after its timeout, and only two of its huge writes committed. |
-| `0491b8a8`, with assertions | At idle priority, beside CI: 3 with own tables, and 1 in front of a PostgreSQL | Nothing was lost or wrong. On eight nodes, three statements ended late, and the run did not recover in time, though every node was up. Starvation is likely, but was not shown. |
+| `0491b8a8`, with assertions | At idle priority, beside CI: 4 with own tables, and 1 in front of a PostgreSQL | Nothing was lost or wrong. On eight nodes, three statements ended late, and the run did not recover in time, though every node was up. Starvation is likely, but was not shown. |
+| `fab89d25`, a release build | 1 in front of a PostgreSQL, with only five faults. The first 38 scripts of earlier bugs. | Kept, and only ad20 showed. The rest were stopped for want of time. One of them was that run on eight nodes, which had by then recovered once, in 17.5 s. |
 | archives, before they were merged | 5 with kills, pauses, splits and restarts of all, of the nodes and of the archive | The changes added up to the tables, each batch was whole, and 25 restores matched. |
 
 Seven of the runs on `8825258c`, and two of its history checks, were flagged for faults of the checker or its set-up, which were mended. For one, it took a session's reads of its own `local` commits for shown to all.
