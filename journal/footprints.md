@@ -66,3 +66,5 @@ So the kernel's time is the clients' two calls, of which two fifths is delivery 
 - Measure the last two changes, on a quiet machine with a guided build.
 - Put what a hit touches of a session together, so that 15 lines are fetched and not 50. The table of statements still misses once, on its control bytes.
 - A read that misses is parsed twice and takes three nested futures. If it could be answered in `hit.rs`, that would go.
+
+[A later entry](socket-to-socket.md) did the last of these and the table of statements, and dropped the fetching before `recv`.
