@@ -107,3 +107,45 @@ Every sample of one node at 165,000 requests a second, in a build with no profil
 | **all but polling** | **28.5** |
 
 The aim needs about 13 µs, of which the kernel would take half. No function of ours has over 1.2% of the samples.
+
+## After pages, source keys and the schedule
+
+**The number is 1.44 times `8c35c5ac`, against the aim of 2.2.** The medians were 35,394 and 24,527 reads a second for each core, and the ranges are far apart. The worst run against the other's best gives 1.43.
+The method was the same, on one quiet machine. Each build had a profile that had just been trained on it. The two trainings ran side by side, on 16 cores each. No answer was wrong or stale.
+
+| build | reads/s/core | peak of the warm-up | cores at work | µs for a read | hits, % | read p99, ms | ack p99 | visible p99 | peak, MiB | waited for the host, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `8c35c5ac` | 24,527 | 240,461 | 4.80 | 32.6 | 83.7 | 4.75 | 25.5 | 28.8 | 1,794 | 1.95 |
+| `0491b8a8` | 36,525 | 281,759 | 4.61 | 21.0 | 87.2 | 3.28 | 16.7 | 17.4 | 1,579 | 0.85 |
+| `8c35c5ac` | 24,669 | 168,673 | 4.81 | 32.5 | 83.4 | 3.86 | 23.9 | 25.0 | 1,839 | 5.67 |
+| `0491b8a8` | 35,394 | 273,045 | 5.06 | 23.8 | 87.5 | 4.55 | 19.4 | 19.9 | 1,597 | 3.24 |
+| `8c35c5ac` | 23,295 | 190,779 | 4.55 | 32.6 | 83.5 | 3.37 | 24.2 | 25.9 | 1,719 | 1.50 |
+| `0491b8a8` | 35,377 | 272,971 | 5.03 | 23.7 | 87.4 | 4.97 | 19.4 | 18.4 | 1,574 | 2.91 |
+
+All three guards are better. A read's CPU, less polling and with its share of the writes, is 21 to 24 µs at that rate, where the aim is 17. It stops with 0.9 to 1.3 of the six cores only polling, so the tail sets the number and not the CPU.
+No profile was taken.
+
+### The rig for one of forty, after each of those runs
+
+`0491b8a8` drove both builds: `tributary bench forty --server ... --threads 4 --steps stalled,saturated --duration 10 --warmup 12 --check-keys 300`. Each build kept its own data. The wait for the host above includes these runs. No answer was wrong or stale, and none was refused.
+
+| three runs each | `8c35c5ac` | `0491b8a8` |
+| --- | --- | --- |
+| **at 20,000 requests a second, with stalling neighbours** | | |
+| a count's p50, ms | 8.13, 7.46, 7.23 | 0.16, 0.17, 0.18 |
+| a count's p99 | 42.6, 43.0, 43.1 | 3.6, 3.6, 3.4 |
+| a feed's p99 | 44.1, 44.7, 44.9 | 4.8, 4.9, 4.5 |
+| a write's p50 | 79, 78, 90 | 52, 52, 49 |
+| a write's p99 | 144, 147, 156 | 72, 72, 68 |
+| hits, % | 43, 43, 40 | 71, 71, 72 |
+| reads held, %, for 1.8 ms each | | 16, 15, 15 |
+| µs for a read | 93, 88, 92 | 51, 53, 54 |
+| **saturated** | | |
+| µs for a read | 54.3, 50.8, 52.1 | 28.3, 30.2, 32.4 |
+| reads a second | 64,062, 66,592, 65,706 | 86,697, 81,555, 76,761 |
+| cores of four that only polled | 0.5, 0.6, 0.6 | 1.5, 1.5, 1.5 |
+
+**By CPU a core does 1.7 times as many reads, against the aim of 2.5. By the rate it is only 1.24 times,** since the rig no longer saturates the node.
+Its generator's two cores, or its 2,048 connections, are probably the limit. That was not checked. Give it more of both next time, which should also spread the fixed cost of hearing writes further.
+
+Not measured here: Zipf 0.8, data on disk, twelve nodes, the other apps, the rivals and the floor.
