@@ -34,7 +34,7 @@ use crate::{Epoch, NodeId};
 
 /// From one word to the next.
 const GAP: Duration = Duration::from_millis(5);
-/// Each write waits about as long as a promise lasts. Where words take longer than this, they promise nothing.
+/// Each write waits about as long as a promise lasts. Where words need longer, this still serves the quicker ones.
 pub(crate) const LONGEST_PROMISE: Duration = Duration::from_millis(50);
 
 /// What the root has released and will release. It stays true however late it comes, but only as a whole.

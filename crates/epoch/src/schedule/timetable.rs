@@ -89,8 +89,7 @@ impl Timetable {
     pub fn length(&self) -> Duration {
         let mut wishes = Vec::from(self.wishes.clone());
         wishes.sort_unstable();
-        let wanted = wishes.get(wishes.len() / 2).copied().unwrap_or(FIRST_PROMISE);
-        if wanted > LONGEST_PROMISE { Duration::ZERO } else { wanted }
+        wishes.get(wishes.len() / 2).copied().unwrap_or(FIRST_PROMISE).min(LONGEST_PROMISE)
     }
 
     /// Makes a promise, if they are being made. Its word must not leave before a majority has noted it.

@@ -235,7 +235,9 @@ impl Heard {
         let needed = self.date.map(|[earliest, _]| at_least(now.saturating_sub(earliest)));
         let Some(needed) = needed.filter(|it| *it < SILENCE) else { return };
         let wish = self.wish.unwrap_or(needed.max(FIRST_PROMISE));
-        self.wish = Some(if needed > wish { wish + STEPS.0 } else { wish - STEPS.1.min(wish) });
+        let wish = if needed > wish { wish + STEPS.0 } else { wish - STEPS.1.min(wish) };
+        // More is never granted, and would only have to be unlearnt once the network is quick again.
+        self.wish = Some(wish.min(LONGEST_PROMISE));
     }
 
     fn follow(&mut self, word: &Word, [earliest, latest]: [Duration; 2], host: &Host) {

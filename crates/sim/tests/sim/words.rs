@@ -78,9 +78,32 @@ async fn lengthen_promises(fleet: &Fleet) {
     sleep(3000 * MS).await;
     fleet.network.set_conditions(NETWORK);
     sleep(1000 * MS).await;
+    assert!(promise(fleet) > 30 * MS, "{:?}", promise(fleet));
+}
+
+fn promise(fleet: &Fleet) -> Duration {
     let host = fleet.node(root(fleet)).unwrap().host;
-    let length = host.metrics().total("tributary_promise_seconds");
-    assert!(length > 0.03, "{length}");
+    Duration::from_secs_f64(host.metrics().total("tributary_promise_seconds"))
+}
+
+#[tokio::test(start_paused = true)]
+async fn promises_stay_at_their_longest_on_a_bad_network_and_shrink_once_it_recovers() {
+    let stage = stage(None).await;
+    let fleet = &stage.fleet;
+    let story = async {
+        sleep(2000 * MS).await;
+        let usual = promise(fleet);
+        fleet.network.set_conditions(Conditions { delay: 8 * MS, jitter: 14 * MS, ..NETWORK });
+        sleep(3000 * MS).await;
+        for _ in 0..30 {
+            sleep(100 * MS).await;
+            assert_eq!(promise(fleet), 50 * MS);
+        }
+        fleet.network.set_conditions(NETWORK);
+        sleep(11_000 * MS).await;
+        assert!(promise(fleet) <= usual + 2 * MS, "{:?}, and {usual:?} before", promise(fleet));
+    };
+    assert_eq!(faults(fleet, story).await, 0);
 }
 
 #[tokio::test(start_paused = true)]
