@@ -18,13 +18,13 @@ use tributary_epoch::{
     Cluster, Epoch, Member, Membership, NodeId, NodeRole, NodeState, Refusal, Replication, ShardId,
     Status,
 };
-use tributary_host::{Address, Host, Lane, Message, Request};
+use tributary_host::{Address, Host, Lane, Message, Request, Versions};
 
 use crate::charter::Charter;
 use crate::join::Boot;
 use crate::placement::may_hide_seats;
 use crate::resume::{Boots, Inquiry, Resume, complaints};
-use crate::{checking, placement, seats};
+use crate::{checking, placement, seats, upgrade};
 
 /// Far more than the largest cluster needs. It stops a mistyped number.
 const MAX_SHARDS: usize = 1 << 16;
@@ -33,7 +33,7 @@ const MAX_REPLICAS: usize = 7;
 /// A node that knows of no other waits this long for a cluster that has lost it to get in touch.
 const SOLITUDE: Duration = Duration::from_millis(1500);
 /// One step may wait for the sequencer through several elections, or greet every node.
-const STEP_TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const STEP_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a tool keeps trying a node that does not answer, since it may just be starting.
 const CONNECT_PATIENCE: Duration = Duration::from_secs(30);
 /// For this long after a node has started, `init` also waits for what may never come.
@@ -187,8 +187,20 @@ pub(crate) fn serve(boot: &Arc<Boot>) {
     let this = boot.clone();
     boot.host.on_request(move |_, operation: Operation, responder| {
         let boot = this.clone();
-        this.host.spawn(async move { responder.reply(step(&boot, operation).await) });
+        this.host.spawn(async move {
+            responder.reply(step(&boot, operation).await.map_err(|why| with_mismatch(&boot, why)));
+        });
     });
+}
+
+/// A peer of another release may be all that a node outside the cluster waits for.
+fn with_mismatch(boot: &Boot, why: Unfinished) -> Unfinished {
+    match (why, boot.host.mismatch().filter(|_| boot.entrance.cluster().is_none())) {
+        (Unfinished::Waiting(news), Some((peer, mismatch))) => {
+            Unfinished::Waiting(format!("{news}. It cannot talk to {peer}: {mismatch}"))
+        }
+        (why, _) => why,
+    }
 }
 
 async fn step(boot: &Boot, operation: Operation) -> Verdict {
@@ -201,6 +213,11 @@ async fn step(boot: &Boot, operation: Operation) -> Verdict {
             Ok(checking::canvass(&boot.host, cluster.status()).await)
         }
         (Operation::Init(_), Some(cluster)) => {
+            // A cluster in which nothing has been defined yet begins at the latest version that it can.
+            let Versions { current, latest } = boot.host.versions();
+            if cluster.catalog_version() == 0 && current < latest {
+                upgrade::raise(&boot.host, cluster, latest).await.map_err(Unfinished::Waiting)?;
+            }
             when_serving(cluster.status(), cluster.steering().age() < FOUNDING_PATIENCE)
         }
         (Operation::Drain(node), Some(cluster)) => begin_drain(cluster, node).await,
@@ -212,7 +229,7 @@ async fn step(boot: &Boot, operation: Operation) -> Verdict {
         (Operation::Init(init), None) if boot.rebuff.lock().is_none() => {
             init_step(boot, init).await
         }
-        (_, None) if boot.registry.charter().is_some() => {
+        (_, None) if boot.registry.charter().is_some() || boot.host.mismatch().is_some() => {
             Err(Unfinished::Waiting(why_not_joined(boot)))
         }
         (_, None) => {

@@ -22,7 +22,7 @@ use crate::balancer::Balancer;
 use crate::charter::Registry;
 use crate::hosting::{self, ShardHost};
 use crate::steward::Steward;
-use crate::{Config, admin, checking, links, resume, seats, visit};
+use crate::{Config, admin, checking, links, resume, seats, upgrade, visit};
 
 /// A node's part in managing the cluster that it has joined.
 pub struct Fleet(Arc<Steward>);
@@ -108,6 +108,7 @@ impl Fleet {
         links::serve(&boot);
         resume::serve(&boot);
         seats::serve(&boot);
+        upgrade::serve(&boot);
         let (sender, receiver) = oneshot::channel();
         host.spawn(async move { _ = sender.send(boot.join().await) });
         Ok(Joining(receiver))
@@ -179,6 +180,7 @@ impl Boot {
     fn serve(&self, cluster: Cluster) -> Fleet {
         self.registry.set_admitted();
         self.entrance.enter(&cluster);
+        self.host.spawn(upgrade::follow(self.host.clone(), cluster.clone()));
         if self.config.role == NodeRole::Cache {
             let zone = self.config.zone.clone();
             self.host.spawn(visit::stay(self.host.clone(), cluster.clone(), zone));

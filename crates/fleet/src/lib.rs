@@ -21,7 +21,7 @@
 //! | `lag` | whether those keep up with their groups; no I/O |
 //! | `notary` | asking the sequencer about the pledges by which a shard outlasts a crash beside a dead node |
 //! | `salvage` | restarting the shards that an accepted loss has left without a leader |
-//! | `admin`, `links`, `resume`, `seats` | an operator's commands |
+//! | `admin`, `links`, `resume`, `seats`, `upgrade` | an operator's commands |
 //!
 //! Invariant: the placement only says what is wanted. A group's own leader carries that out, and a
 //! replica is erased only once its group has released it.
@@ -45,6 +45,7 @@ mod salvage;
 mod seats;
 mod solo;
 mod steward;
+mod upgrade;
 mod visit;
 
 pub use acceptance::{LEFT_OVER, is_flag_spent};
@@ -57,3 +58,4 @@ pub use links::status_with_links;
 pub use placement::is_replicated;
 pub use resume::Inquiry;
 pub use salvage::has_survived;
+pub use upgrade::{Rollout, rollout, upgrade};

@@ -31,7 +31,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
-use crate::{Address, Host};
+use crate::{Address, Host, Version};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Rank {
@@ -65,6 +65,8 @@ pub enum Ousted {
 pub(crate) struct Tidings {
     /// Zero until the sender has joined one.
     pub cluster: u64,
+    /// See [`crate::versions`].
+    pub goes_by: Version,
     own: Rank,
     ranks: Vec<(Address, Rank)>,
 }
@@ -88,6 +90,7 @@ struct State {
     cluster: u64,
     /// The version at which that became known. No rank was passed on before.
     joined: u64,
+    goes_by: Version,
     own: Rank,
     is_admitted: bool,
     /// See [`Host::outstay_successors`].
@@ -195,6 +198,10 @@ impl Boots {
         });
     }
 
+    pub fn announce(&self, version: Version) {
+        self.change(|state, _| std::mem::replace(&mut state.goes_by, version) != version);
+    }
+
     /// What a peer that was `told` all up to some version has yet to hear, if anything.
     pub fn tell(&self, told: &mut u64) -> Option<Tidings> {
         if *told == self.version() {
@@ -206,7 +213,7 @@ impl Boots {
             *cluster == state.cluster && (*version > since || since < state.joined)
         });
         let ranks = news.map(|((_, name), (rank, _))| (name.clone(), *rank)).collect();
-        Some(Tidings { cluster: state.cluster, own: state.own, ranks })
+        Some(Tidings { cluster: state.cluster, goes_by: state.goes_by, own: state.own, ranks })
     }
 
     /// Takes the ranks out of `tidings`, and leaves what they say of their sender. Returns the boots that

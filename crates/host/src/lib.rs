@@ -44,6 +44,7 @@ mod shortage;
 mod squeeze;
 pub mod tcp;
 mod tick;
+mod versions;
 mod vitals;
 pub mod watch;
 pub mod workers;
@@ -65,6 +66,7 @@ pub use peers::{Call, Responder};
 pub use planted::Bug;
 pub use shortage::Shortage;
 pub use tick::{Tick, Traffic};
+pub use versions::{Mismatch, Version, Versions};
 pub use vitals::Vitals;
 
 /// The part of a host that differs between production and simulation.
@@ -103,6 +105,7 @@ struct Inner {
     transport: Box<dyn Transport>,
     peers: peers::Peers,
     boots: boots::Boots,
+    speech: versions::Speech,
     budget: budget::Budget,
     metrics: Metrics,
     bug: OnceLock<Bug>,
@@ -123,6 +126,7 @@ impl Host {
             address,
             transport: Box::new(transport),
             peers,
+            speech: Default::default(),
             budget: budget::Budget::new(&metrics),
             metrics,
             bug: OnceLock::new(),

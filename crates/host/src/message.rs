@@ -6,6 +6,8 @@ use std::sync::Arc;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::Version;
+
 /// A node's advertised `host:port`.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Address(Arc<str>);
@@ -98,6 +100,8 @@ pub trait Message: Serialize + DeserializeOwned + Send + 'static {
     const LANE: Lane;
     /// Whether it is right for any node to take, whatever its name and its cluster turn out to be.
     const IS_GREETING: bool = false;
+    /// Until this node [goes by](crate::Host::version) this version, the message is not delivered to any other.
+    const SINCE: Version = Version::EARLIEST;
 
     /// The lane of this message, for a type that travels on several.
     fn lane(&self) -> Lane {

@@ -344,7 +344,7 @@ impl Host {
             if to == self.address() {
                 self.send(to, message.clone());
             } else {
-                let link = self.link(to, message.lane());
+                let link = self.link_for(to, message);
                 self.0
                     .peers
                     .count(link.is_some_and(|it| it.send_with(Kind::Message, tag, 0, copy)));
@@ -352,8 +352,12 @@ impl Host {
         }
     }
 
+    fn link_for<M: Message>(&self, to: &Address, message: &M) -> Option<Arc<Link>> {
+        self.may_send::<M>().then(|| self.link(to, message.lane()))?
+    }
+
     fn send_to_peer<M: Message>(&self, to: &Address, message: &M) {
-        let link = self.link(to, message.lane());
+        let link = self.link_for(to, message);
         let tag = const { tag_of::<M>() };
         self.0.peers.count(link.is_some_and(|link| link.send(Kind::Message, tag, 0, message)));
     }
@@ -362,6 +366,9 @@ impl Host {
     pub fn call<R: Request>(&self, to: &Address, request: R, timeout: Duration) -> Call<R> {
         if to == self.address() {
             return Call(self.call_self(request, timeout).unwrap_or(Waiting::NotDelivered));
+        }
+        if !self.may_send::<R>() {
+            return Call(Waiting::NotDelivered);
         }
         let (tag, lane) = (const { tag_of::<R>() }, request.lane());
         let link = self.open_link(to, lane);
@@ -411,8 +418,8 @@ impl Host {
     ) -> Call<R> {
         let (tag, lane) = (const { tag_of::<R>() }, request.lane());
         let label = Addressing { from: self.address().clone(), next: Some((to.clone(), timeout)) };
+        let link = self.link_for(via, &request);
         let body = |queue: &mut Vec<u8>| encode(&(label, request), queue);
-        let link = self.link(via, lane);
         let answer =
             link.and_then(|it| it.call(Kind::Onward, tag, body, timeout, self.times::<R>()));
         self.0.peers.count(answer.is_some());

@@ -37,10 +37,10 @@ use crate::door::Door;
 use crate::link::{Kind, Link, Packet, encode, frame};
 use crate::squeeze::Opened;
 use crate::workers::{Socket, Workers};
-use crate::{Address, Host, Lane, Transport};
+use crate::{Address, Host, Lane, Mismatch, Transport, Versions};
 
-/// Names the protocol and its version.
-const MAGIC: [u8; 8] = *b"tribut\x00\x0c";
+/// Names the protocol. Before [versions](crate::versions), its last byte rose with each change.
+const MAGIC: [u8; 8] = *b"tribut\x00\x0d";
 /// How an alert and a handshake begin.
 const TLS_RECORDS: [u8; 2] = [0x15, 0x16];
 /// Allows for one lost `SYN`, which the kernel repeats after a second.
@@ -273,8 +273,10 @@ fn start_prompt(name: &str, main: &Handle) -> Handle {
     handle
 }
 
+/// Every later release must read this, so it may only gain last fields.
 #[derive(Serialize, Deserialize)]
 struct Hello {
+    versions: Versions,
     from: Address,
     /// The name that was dialled, or in an answer the caller's.
     to: Address,
@@ -288,7 +290,7 @@ async fn send_hello(
     stream: &mut (impl AsyncWrite + Unpin),
 ) -> io::Result<()> {
     let (from, cluster) = (host.address().clone(), host.0.peers.cluster());
-    let hello = Hello { from, to: to.clone(), lane, cluster };
+    let hello = Hello { versions: host.versions(), from, to: to.clone(), lane, cluster };
     let body = postcard::to_stdvec(&hello).map_err(io::Error::other)?;
     stream.write_all(&[&MAGIC[..], &(body.len() as u16).to_be_bytes(), &body].concat()).await?;
     stream.flush().await
@@ -303,8 +305,10 @@ async fn read_hello(stream: &mut impl Stream) -> io::Result<Hello> {
         return Err(invalid("the peer uses TLS; give the cluster's --certs-dir"));
     }
     stream.read_exact(&mut magic[1..]).await?;
-    if magic != MAGIC {
-        return Err(invalid("not a peer port of this version of Tributary"));
+    match magic {
+        MAGIC => {}
+        [name @ .., _] if MAGIC.starts_with(&name) => return Err(Mismatch::Unversioned.into()),
+        _ => return Err(invalid("not a peer port of Tributary")),
     }
     let mut body = vec![0; stream.read_u16().await?.into()];
     stream.read_exact(&mut body).await?;
@@ -394,6 +398,7 @@ async fn take_up<S: Stream + 'static>(
 async fn serve_caller(host: &Host, mut stream: Box<dyn Stream>, hello: Hello) -> io::Result<()> {
     send_hello(host, (&hello.from, hello.lane), &mut stream).await?;
     check_cluster(host, hello.cluster)?;
+    host.versions().meet(hello.versions)?;
     let link = Arc::new(Link::accepted(hello.from.clone(), hello.lane));
     let (reader, writer) = tokio::io::split(stream);
     // Only the end that dialled closes an idle link. This one stops sending on it well before.
@@ -425,9 +430,18 @@ async fn greet(
             None => Box::new(stream),
         };
         send_hello(host, to, &mut stream).await?;
-        read_hello(&mut stream).await.map(|hello| (stream, hello))
+        let hello = read_hello(&mut stream).await.map_err(|error| match error.kind() {
+            io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset => {
+                Mismatch::HungUp.into()
+            }
+            _ => error,
+        })?;
+        host.versions().meet(hello.versions)?;
+        Ok((stream, hello))
     };
-    timeout(HANDSHAKE_TIMEOUT, handshake).await?
+    let greeted = timeout(HANDSHAKE_TIMEOUT, handshake).await?;
+    host.note_greeting(to.0, greeted.as_ref().err());
+    greeted
 }
 
 async fn dial(
@@ -614,6 +628,10 @@ impl Sender<'_> {
         let version = host.0.boots.version();
         if std::mem::replace(&mut self.judged, version) != version {
             check_cluster(host, self.tidings.cluster)?;
+            // A node that has yet to know its cluster opens no replica, and must not mark its disk on a stranger's word.
+            if host.cluster_id() == Some(self.tidings.cluster) {
+                host.raise_version(self.tidings.goes_by)?;
+            }
             self.is_outranked = host.0.boots.is_outranked(&self.hello.from, &self.tidings);
             if self.is_outranked {
                 // The link stays open to tell it so. One that is still joining then raises its rank.

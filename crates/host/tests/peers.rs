@@ -376,7 +376,8 @@ async fn a_link_on_which_an_earlier_boot_only_listened_is_given_up_too() {
 /// The link lasts as long as what is returned.
 async fn shake_hands_only(old: &Host, peer: &Host) -> TcpStream {
     let name = |host: &Host| host.address().clone();
-    let hello = postcard::to_stdvec(&(name(old), name(peer), Lane::Reads, 1_u64)).unwrap();
+    let hello =
+        postcard::to_stdvec(&(old.versions(), name(old), name(peer), Lane::Reads, 1_u64)).unwrap();
     // The protocol's name and version are whatever a real node sends.
     let door = TcpListener::bind("127.0.0.1:0").await.unwrap();
     old.send(&Address::new(door.local_addr().unwrap().to_string()), echo(0));

@@ -11,7 +11,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use tributary_fleet::Charter;
-use tributary_host::Address;
+use tributary_host::{Address, Version};
 use tributary_replica::stored::{encode_under, first_writes};
 use tributary_replica::{GroupId, Log};
 use tributary_store::{Batch, KeyRange, Reader, Store};
@@ -23,10 +23,10 @@ use crate::replicas::{Replica, first_key, groups};
 use crate::staged::Staged;
 use crate::v8::{self, replica as old};
 
-/// Changes whenever the store or the log holds something that an earlier release would misread.
+/// The latest that this release reads. A directory's format is the [version](Version) that its node goes by.
 ///
 /// Format 10 can hold a write that is pending in rounds, of which an earlier release would commit a part.
-pub const FORMAT: u32 = 10;
+pub const FORMAT: u32 = Version::LATEST.0;
 /// The last format that changed how anything is encoded. Data of that or a later one needs only a new label.
 pub const ENCODING: u32 = Rules::V9 as u32;
 /// Data of a format before this one can be moved only by a backup.

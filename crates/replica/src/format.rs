@@ -6,6 +6,7 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tributary_host::Version;
 use tributary_store::{Error, Result};
 use tributary_value::Rules;
 
@@ -46,9 +47,18 @@ fn decode_after<K, T: DeserializeOwned>(
     Ok((first, postcard::from_bytes(&bytes[1..]).map_err(|why| corrupt(why.to_string()))?))
 }
 
+/// The latest that every node knows, once the cluster is at `version`.
+pub fn rules_at(version: Version) -> Rules {
+    let mut numbers = (0..=version.0).rev().filter_map(|it| u8::try_from(it).ok());
+    numbers.find_map(Rules::numbered).expect("there were rules before there were versions")
+}
+
 /// An entry's data: its rules, the number of commands, then each, already encoded.
-pub fn encode_commands<'a>(commands: impl ExactSizeIterator<Item = &'a [u8]> + Clone) -> Vec<u8> {
-    let mut data = encode_under(Rules::LATEST, &commands.len());
+pub fn encode_commands<'a>(
+    rules: Rules,
+    commands: impl ExactSizeIterator<Item = &'a [u8]> + Clone,
+) -> Vec<u8> {
+    let mut data = encode_under(rules, &commands.len());
     data.reserve_exact(commands.clone().map(<[u8]>::len).sum());
     commands.for_each(|command| data.extend_from_slice(command));
     data

@@ -14,9 +14,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
-use tributary_host::watch;
+use tributary_host::{Version, watch};
 use tributary_store::Result;
-use tributary_value::Rules;
 
 use crate::{GroupId, Log, LogWrite, format};
 
@@ -115,7 +114,7 @@ impl Notes {
     }
 
     pub fn keep(&self, memento: &impl Serialize) -> usize {
-        let memento = format::encode_under(Rules::LATEST, memento);
+        let memento = format::encode_under(format::rules_at(Version::EARLIEST), memento);
         let size = memento.len();
         *self.memento.lock() = Some(memento);
         self.kept.fetch_add(1, Ordering::SeqCst);

@@ -9,7 +9,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tributary_value::Rules;
+use tributary_host::Version;
 
 use crate::{EntryId, format};
 
@@ -79,7 +79,7 @@ pub enum Kinship {
 
 /// The data of a leader's first entry: no commands, and then its mark.
 pub fn first_entry(mark: u32) -> Bytes {
-    format::encode_under(Rules::LATEST, &(0_usize, mark)).into()
+    format::encode_under(format::rules_at(Version::EARLIEST), &(0_usize, mark)).into()
 }
 
 impl Pedigree {

@@ -68,6 +68,14 @@ pub struct Catalog {
     pub losses: Map<u32, NotedLoss>,
     /// The restore that has begun here and not returned, if one has.
     pub restoring: Option<Restoring>,
+    /// What an upgrade has raised the version that all nodes go by to, or 0.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub cluster_version: u32,
+}
+
+/// So that what has no version is stored as it was before there were any.
+pub(crate) fn is_zero(version: &u32) -> bool {
+    *version == 0
 }
 
 always_tagged!(Catalog);

@@ -1,6 +1,6 @@
 //! How one catalog differs from another, which is all that has to be sent or logged for DDL.
 //!
-//! Invariant: `Delta::between(old, new)` applied to `old` is `new`.
+//! Invariant: `Delta::between(old, new)` applied to `old` is `new`, except that the cluster's version never falls.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -26,6 +26,8 @@ pub struct Delta {
     pub since: u64,
     pub leases: Edits<LeaseId, Arc<Lease>>,
     pub definitions: Definitions,
+    #[serde(skip_serializing_if = "crate::catalog::is_zero")]
+    pub cluster_version: u32,
 }
 
 always_tagged!(Delta);
@@ -97,6 +99,7 @@ impl Delta {
             doubts,
             losses,
             restoring,
+            cluster_version,
         } = new;
         let Texts { defaults, checks, shard_key_places, indexes } = texts;
         let definitions = Definitions {
@@ -121,13 +124,15 @@ impl Delta {
             restoring: Update::between(&old.restoring, restoring),
         };
         let leases = old.leases.edits(leases);
-        Delta { version: *version, last_id: *last_id, since: *since, leases, definitions }
+        let (version, last_id, since) = (*version, *last_id, *since);
+        Delta { version, last_id, since, leases, definitions, cluster_version: *cluster_version }
     }
 
     /// `catalog` must be the old one of the two.
     pub fn apply(&self, catalog: &mut Catalog) {
         (catalog.version, catalog.last_id, catalog.since) =
             (self.version, self.last_id, self.since);
+        catalog.cluster_version = catalog.cluster_version.max(self.cluster_version);
         catalog.leases.edit(&self.leases);
         let changed = &self.definitions;
         catalog.tables.edit(&changed.tables);

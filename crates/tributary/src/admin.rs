@@ -9,7 +9,7 @@ use anyhow::{Result, bail, ensure};
 use serde_json::json;
 use tributary_epoch::{NodeId, Replication, ShardId};
 use tributary_fleet::Inquiry;
-use tributary_host::{Address, Host, tcp};
+use tributary_host::{Address, Host, Mismatch, tcp};
 use tributary_security::{PeerClient, certs};
 
 use crate::node::host_and_port;
@@ -29,10 +29,15 @@ impl Peer {
     pub async fn host(&self) -> Result<Host> {
         let tls = self.certs_dir.as_deref().map(PeerClient::admin).transpose()?;
         let host = tcp::client(tls.clone());
+        host.speak_up_to(crate::upgrade::latest()?);
         match tcp::cluster_of(&host, &self.peer, tls.as_ref()).await {
             Err(error) if error.kind() == std::io::ErrorKind::InvalidData => {
-                let advice =
-                    if tls.is_some() { "; is --certs-dir that of its cluster?" } else { "" };
+                let is_version = error.get_ref().is_some_and(|it| it.is::<Mismatch>());
+                let advice = if tls.is_some() && !is_version {
+                    "; is --certs-dir that of its cluster?"
+                } else {
+                    ""
+                };
                 bail!("cannot talk to {}: {error}{advice}", self.peer)
             }
             _ => Ok(host),
@@ -230,13 +235,19 @@ impl Status {
     pub async fn run(self) -> Result<()> {
         let host = self.at.host().await?;
         let status = tributary_fleet::status_with_links(&host, &self.at.peer).await?;
-        let following = tributary_follow::status(&host, &self.at.peer).await;
+        let (following, rollout) = tokio::join!(
+            tributary_follow::status(&host, &self.at.peer),
+            tributary_fleet::rollout(&host, &self.at.peer)
+        );
         let text = if self.json {
             let mut json = as_json(&status);
             json["following"] = json!(following);
+            json["versions"] = json!(rollout);
             format!("{json:#}\n")
         } else {
-            [Some(as_tables(&status)?), following.as_ref().map(crate::follow::describe)]
+            let upgrade = rollout.as_ref().and_then(crate::upgrade::advice);
+            let upgrade = upgrade.map(|advice| format!("\nUPGRADING: {advice}\n"));
+            [Some(as_tables(&status)?), upgrade, following.as_ref().map(crate::follow::describe)]
                 .into_iter()
                 .flatten()
                 .collect()

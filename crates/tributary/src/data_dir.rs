@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use tributary_fleet::{LEFT_OVER, is_flag_spent, voters_on_disk};
-use tributary_host::Address;
-use tributary_migrate::{ENCODING, FORMAT, Migration, earlier_voters};
+use tributary_host::{Address, Host, Version};
+use tributary_migrate::{ENCODING, Migration, earlier_voters};
 use tributary_replica::{DiskLog, Log, find_gap};
 use tributary_store::{Error, RocksStore, corruption, durable};
 
@@ -63,20 +63,35 @@ impl DataDir {
         &self.path
     }
 
-    pub fn open(path: &Path, peer: &Address) -> Result<DataDir> {
+    /// `latest` is the last version that this release speaks.
+    pub fn open(path: &Path, peer: &Address, latest: Version) -> Result<DataDir> {
         let open = || -> Result<DataDir> {
             // Before the lock, whose file would be a change to a directory that is refused.
             ensure!(!is_in_use(path), IN_USE);
-            let read_label = || Label::read(path, &[STORE, LOG], peer);
+            let read_label = || Label::read(path, &[STORE, LOG], peer, latest);
             read_label()?;
             let lock = lock(path)?;
             let label = match read_label()? {
                 Some(label) => label,
-                None => Label::new(peer).write(path).map(|()| Label::new(peer))?,
+                None => {
+                    let label = Label::new(peer, Version::EARLIEST);
+                    label.write(path).map(|()| label)?
+                }
             };
             Ok(DataDir { path: path.into(), peer: peer.clone(), label, _lock: lock })
         };
         open().with_context(|| format!("cannot use the data directory {}", path.display()))
+    }
+
+    /// Has the node go by the label's version, and the label follow the node's from now on.
+    pub fn keep_version_of(&self, host: &Host) -> Result<()> {
+        host.raise_version(self.label.version())?;
+        let (path, peer) = (self.path.clone(), self.peer.clone());
+        host.keep_versions(move |version| {
+            tracing::info!(%version, "the cluster's version has been raised");
+            Label::new(&peer, version).write(&path).map_err(std::io::Error::other)
+        });
+        Ok(())
     }
 
     /// Opens the store and the log, in the current format. If either is corrupt and other nodes can supply the data, both
@@ -151,18 +166,19 @@ impl DataDir {
                 label::NAME
             )
         })?;
+        let version = self.label.version();
         if format >= ENCODING {
-            if format < FORMAT {
-                Label::new(&self.peer).write(&self.path)?;
+            if format < version.0 {
+                Label::new(&self.peer, version).write(&self.path)?;
             }
             return Ok(migration.carry_out(store, log).await?);
         }
-        tracing::info!(from = format, to = FORMAT, "converting the data directory");
+        tracing::info!(from = format, to = version.0, "converting the data directory");
         self.label.migrating().write(&self.path)?;
         let failed = || format!("cannot convert {path}");
         store.abridge_long_keys().with_context(failed)?;
         migration.carry_out(store, log).await.with_context(failed)?;
-        Label::new(&self.peer).write(&self.path)?;
+        Label::new(&self.peer, version).write(&self.path)?;
         tracing::info!(took = ?started.elapsed(), "converted the data directory");
         Ok(())
     }
@@ -309,7 +325,7 @@ mod tests {
     use super::*;
 
     fn open(path: &Path) -> Result<DataDir> {
-        DataDir::open(path, &"127.0.0.1:1".into())
+        DataDir::open(path, &"127.0.0.1:1".into(), Version::LATEST)
     }
 
     #[test]

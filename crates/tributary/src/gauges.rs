@@ -19,6 +19,12 @@ pub fn of_disk(host: &Host, data_dir: &Path) {
 }
 
 pub fn of_process(host: &Host, secrets: Option<&NodeSecrets>) {
+    let this = host.clone();
+    let help = "How many versions this node's release is ahead of the one that it goes by.";
+    host.metrics().gauge_fn("tributary_versions_ahead", help, move || {
+        let versions = this.versions();
+        f64::from(versions.latest.0 - versions.current.0)
+    });
     if let Some(secrets) = secrets {
         let help = "When this node's certificate ends, in seconds from 1970.";
         let expiry = host.metrics().gauge("tributary_certificate_expiry_seconds", help);

@@ -9,7 +9,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
-use tributary_host::Address;
+use tributary_host::{Address, Version};
 use tributary_migrate::{EARLIEST_FORMAT, FORMAT};
 use tributary_store::durable;
 
@@ -35,13 +35,23 @@ struct Format {
 }
 
 impl Label {
-    /// Of a directory of this release.
-    pub fn new(peer: &Address) -> Label {
-        Label { format: FORMAT, peer: peer.clone(), migrating_from: None }
+    /// Of a directory that needs no conversion, and that every release which speaks `version` can use.
+    pub fn new(peer: &Address, version: Version) -> Label {
+        Label { format: version.0, peer: peer.clone(), migrating_from: None }
+    }
+
+    /// The version that its node goes by, once the directory is open.
+    pub fn version(&self) -> Version {
+        Version(self.format).max(Version::EARLIEST)
     }
 
     /// `None` for a new directory, which is one without a label or `data`.
-    pub fn read(dir: &Path, data: &[&str], peer: &Address) -> Result<Option<Label>> {
+    pub fn read(
+        dir: &Path,
+        data: &[&str],
+        peer: &Address,
+        latest: Version,
+    ) -> Result<Option<Label>> {
         let text = match fs::read(dir.join(NAME)) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 for part in data {
@@ -57,9 +67,9 @@ impl Label {
         let text = text.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&text);
         let damaged =
             |error| anyhow::anyhow!(unknown(&format!("has a damaged {NAME} ({error})"), peer));
-        check_format(serde_json::from_slice::<Format>(text).map_err(damaged)?.format)?;
+        check_format(serde_json::from_slice::<Format>(text).map_err(damaged)?.format, latest)?;
         let label: Label = serde_json::from_slice(text).map_err(damaged)?;
-        check_format(label.data_format())?;
+        check_format(label.data_format(), latest)?;
         ensure!(
             label.peer == *peer,
             "it belongs to the node at {}, not {peer}; use that address, or an empty directory",
@@ -79,7 +89,7 @@ impl Label {
 
     /// For while it is being migrated.
     pub fn migrating(&self) -> Label {
-        Label { migrating_from: Some(self.data_format()), ..Label::new(&self.peer) }
+        Label { migrating_from: Some(self.data_format()), ..Label::new(&self.peer, self.version()) }
     }
 
     pub fn write(&self, dir: &Path) -> Result<()> {
@@ -95,10 +105,10 @@ fn is_vacant(path: &Path) -> Result<bool> {
     }
 }
 
-fn check_format(format: u32) -> Result<()> {
-    if format > FORMAT {
+fn check_format(format: u32, latest: Version) -> Result<()> {
+    if format > latest.0 {
         bail!(
-            "it has format {format}, which is newer than this version's {FORMAT}; run the version \
+            "it has format {format}, which is newer than this version's {latest}; run the version \
              that wrote it, or a later one"
         );
     }

@@ -14,6 +14,7 @@ mod node;
 mod provenance;
 mod size;
 mod transfer;
+mod upgrade;
 mod usage;
 
 use std::process::ExitCode;
@@ -62,6 +63,10 @@ enum Command {
     ///
     /// Shards also split by themselves when they grow large or hot, or the cluster grows.
     Split(admin::Split),
+    /// End a rolling upgrade, once every node runs the new release
+    ///
+    /// It raises the cluster's version. Until then any node can go back to the earlier release.
+    Upgrade(upgrade::Upgrade),
     /// Write one epoch of a running cluster to a file
     ///
     /// The file has the schema, sequences, caches' definitions, roles and every row.
@@ -131,6 +136,7 @@ fn run() -> anyhow::Result<()> {
         Command::Drain(drain) => block_on(drain.run()),
         Command::Resume(resume) => block_on(resume.run()),
         Command::Split(split) => block_on(split.run()),
+        Command::Upgrade(upgrade) => block_on(upgrade.run()),
         Command::Backup(backup) => block_on(backup.run()),
         Command::Archive(archive) => block_on(archive.run()),
         Command::Changes(changes) => changes.run(),

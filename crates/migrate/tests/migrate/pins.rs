@@ -153,12 +153,16 @@ fn the_working_types_are_those_of_the_current_format() {
         If not, run this with RECORD=1.";
     pin(&format!("{FORMAT}.txt"), &sampler, advice);
 
-    // Data of that format is read without a conversion, so a type may only have gained last variants.
+    // Data of that format is read without a conversion, so a type may only have gained last variants. The two
+    // that are stored with their names, and default whatever is missing, may have gained fields.
     let (released, shapes) =
         (std::fs::read_to_string(pinned(&format!("{ENCODING}.txt"))), sampler.shapes());
     for was in released.unwrap().lines() {
         let is_kept = |is: &str| {
-            is.strip_prefix(was).is_some_and(|it| it.is_empty() || it.starts_with(" | "))
+            let is_tagged =
+                ["schema Catalog:", "schema Delta:"].iter().any(|it| is.starts_with(it));
+            let more = if is_tagged { ", " } else { " | " };
+            is.strip_prefix(was).is_some_and(|it| it.is_empty() || it.starts_with(more))
         };
         assert!(
             shapes.lines().any(is_kept),

@@ -76,13 +76,14 @@ impl Replica {
     /// Appends a batch as one entry, but for the commands that stand alone.
     fn append(&mut self, batch: Vec<Proposed>) {
         let mut last = self.last_entry();
-        let mut entries = Vec::new();
+        let (mut entries, rules) = (Vec::new(), format::rules_at(self.node.host.version()));
         let mut batch = batch.into_iter().peekable();
         while let Some(first) = batch.next() {
             let shares = !first.stands_alone;
             let rest = std::iter::from_fn(|| batch.next_if(|next| shares && !next.stands_alone));
             let run: Vec<_> = std::iter::once(first).chain(rest).collect();
-            let data = format::encode_commands(run.iter().map(|proposed| &proposed.command[..]));
+            let data =
+                format::encode_commands(rules, run.iter().map(|proposed| &proposed.command[..]));
             entries.push(Entry { data: data.into(), ..Entry::default() });
             last.index += 1;
             self.proposed

@@ -32,7 +32,7 @@ use tributary_store::{MemoryStore, RocksStore, Store};
 pub use self::options::{Options, RISKS, host_and_port, time};
 use crate::data_dir::{self, DataDir};
 use crate::http::{self, Process};
-use crate::{gauges, provenance};
+use crate::{gauges, provenance, upgrade};
 
 /// Parsing, binding and evaluating recurse over a statement, whose depth is limited but not small.
 const STACK_BYTES: usize = 16 << 20;
@@ -79,7 +79,7 @@ pub fn run(options: Options) -> Result<()> {
     let address = options.advertise.clone().unwrap_or_else(|| options.peer.to_string().into());
     let (directory, _lock) = match (options.role, options.data_dir.as_deref()) {
         (NodeRole::Cache, path) => (None, path.map(data_dir::lock_only).transpose()?),
-        (_, Some(path)) => (Some(DataDir::open(path, &address)?), None),
+        (_, Some(path)) => (Some(DataDir::open(path, &address, upgrade::latest()?)?), None),
         (role, None) => bail!("--data-dir is required for a {role}"),
     };
     let result = runtime.block_on(serve(&options, address, secrets, directory.as_ref()));
@@ -158,6 +158,8 @@ async fn serve(
         }
     })?;
     options.planted_bug.into_iter().for_each(|bug| host.plant(bug));
+    host.speak_up_to(upgrade::latest()?);
+    directory.map_or(Ok(()), |it| it.keep_version_of(&host))?;
     gauges::of_process(&host, secrets.as_deref());
     let help = "Bugs that a statement met, which ended only its connection.";
     host.metrics().enlist("tributary_statement_panics_total", help, &CONTAINED_PANICS);

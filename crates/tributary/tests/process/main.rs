@@ -29,6 +29,7 @@ mod protocol;
 mod quillhouse;
 mod raw;
 mod restart;
+mod rollouts;
 mod schemas;
 mod security;
 mod stalls;

@@ -14,13 +14,13 @@ const WRITERS: usize = 12;
 const PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
-struct Record {
-    acknowledged: BTreeSet<i64>,
+pub struct Record {
+    pub acknowledged: BTreeSet<i64>,
     refused: BTreeSet<i64>,
 }
 
 /// Inserts ids from `first` on, for ever, through whatever happens to the node.
-async fn write(url: String, first: i64, record: watch::Sender<Record>) {
+pub async fn write(url: String, first: i64, record: watch::Sender<Record>) {
     let mut ids = first..;
     loop {
         let Ok(client) = connect(&url).await else {
@@ -44,7 +44,7 @@ async fn write(url: String, first: i64, record: watch::Sender<Record>) {
     }
 }
 
-async fn await_more_writes(record: &mut watch::Receiver<Record>) {
+pub async fn await_more_writes(record: &mut watch::Receiver<Record>) {
     let wanted = record.borrow().acknowledged.len() + 300;
     let more = record.wait_for(|record| record.acknowledged.len() >= wanted);
     timeout(PATIENCE, more).await.expect("writes resume").unwrap();
