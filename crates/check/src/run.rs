@@ -128,7 +128,8 @@ impl Options {
 
     fn extras(&self) -> Extras {
         let Self { migrations, ballast, joins, foreign_keys, locks, .. } = *self;
-        Extras { migrations, ballast, joins, foreign_keys, locks, traps: self.traps.clone() }
+        let (traps, is_shared) = (self.traps.clone(), !self.hosts.is_empty());
+        Extras { migrations, ballast, joins, foreign_keys, locks, traps, is_shared }
     }
 
     /// After this long without writes, any node that lacks one has broken the freshness promise.

@@ -76,7 +76,7 @@ impl Drop for Turn {
 }
 
 /// Runs the check, and requires that the last line of its report contains `verdict`, or one of the
-/// alternatives that `|` separates in it. Returns the report.
+/// alternatives that `|` separates in it. Returns the log and the report.
 fn check(arguments: &str, bug: Option<&str>, verdict: &str) -> String {
     let mut dir = tempfile::Builder::new().prefix("tributary-check-").tempdir().unwrap();
     let mut command = Command::new(CHECK);
@@ -110,7 +110,7 @@ fn check(arguments: &str, bug: Option<&str>, verdict: &str) -> String {
     let mut recheck = Command::new(CHECK);
     recheck.arg("--recheck").arg(dir.path().join("history.jsonl"));
     assert_eq!(recheck.output().unwrap().stdout, output.stdout);
-    report.into()
+    format!("{log}{report}")
 }
 
 /// The seed sets the first aim: the sequencer's leader, a shard's leader, a commit, a backfill.

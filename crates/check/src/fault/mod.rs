@@ -217,7 +217,7 @@ impl<'a> Saboteur<'a> {
     pub async fn run(mut self, kinds: &[Kind], duration: Duration) -> Result<()> {
         self.load.await_traps().await?;
         let end = Instant::now() + duration;
-        let mut round = Vec::new();
+        let (mut round, mut overtime) = (Vec::new(), None);
         self.recover().await?;
         loop {
             if round.is_empty() {
@@ -231,7 +231,9 @@ impl<'a> Saboteur<'a> {
             if Instant::now() < end {
                 continue;
             }
-            if Instant::now() >= end + OVERTIME || !self.load.recorder.so_far(verify::falls_short) {
+            // One long story may have outlasted the run's time by more than this.
+            let began = *overtime.get_or_insert_with(Instant::now);
+            if began.elapsed() >= OVERTIME || !self.load.recorder.so_far(verify::falls_short) {
                 self.end_health();
                 self.cluster.revive()?;
                 ensure!(!self.cluster.has_crashed, "nodes to stay up");

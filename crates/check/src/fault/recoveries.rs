@@ -101,11 +101,18 @@ impl Saboteur<'_> {
     pub(super) async fn resume_falsely(&mut self, status: &Status) -> Result<()> {
         let (all, start) = (self.cluster.members(), self.now());
         // A voter may see from the sequencer's log that it has to stop, before it has been heard.
-        let missing = all.iter().copied().find(|it| !status.sequencer.replicas.contains(it));
+        let others = all.iter().copied().filter(|it| !status.sequencer.replicas.contains(it));
+        // A replica of a shard may stop its node too, but only once the sequencer has begun to listen.
+        let missing = others.min_by_key(|&it| status.holds_replicas(it));
         let missing = missing.context("a node that is no voter of the sequencer")?;
+        if !status.holds_replicas(missing) {
+            eprintln!(
+                "            node {missing} will be missing, and only the sequencer can stop it"
+            );
+        }
         let rest = Vec::from_iter(all.iter().copied().filter(|&node| node != missing));
         let table = format!("made_at_{start}");
-        self.load.retarget(self.cluster.closed_targets());
+        self.restart_without_clients().await?;
         self.run_sql(missing, &format!("CREATE TABLE IF NOT EXISTS {table} (id int PRIMARY KEY)"))
             .await?;
         self.await_built_caches(missing).await?;
@@ -129,7 +136,24 @@ impl Saboteur<'_> {
         self.cluster.kill(&[missing]).await?;
         self.cluster.node(missing).damaged = false;
         self.load.retarget(self.cluster.targets());
-        kept.and_then(|()| swap_disk(&self.cluster.node(missing).data, None))
+        kept?;
+        swap_disk(&self.cluster.node(missing).data, None)?;
+        // The node may have stopped while the sequencer still weighed its word. That takes no DDL meanwhile.
+        self.run_sql(rest[0], &format!("CREATE OR REPLACE VIEW after_{table} AS SELECT 1")).await?;
+        self.await_row(rest[0], &table, || Ok(true)).await
+    }
+
+    /// Keeping them away is not enough: DDL that is under way could still change the catalog, at any later time.
+    async fn restart_without_clients(&mut self) -> Result<()> {
+        self.load.retarget(self.cluster.closed_targets());
+        let all = self.cluster.members();
+        self.cluster.kill(&all).await?;
+        self.cluster.revive()?;
+        // Each is asked itself, since the others may remember it as up from before.
+        for node in all {
+            self.wait_for("the nodes to be up", node, |status| status.is_up(node)).await?;
+        }
+        Ok(())
     }
 
     /// One that ended later would change the catalog of both histories, and then neither could pass for the other's future.

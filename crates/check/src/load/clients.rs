@@ -299,6 +299,10 @@ pub async fn watcher(mut client: Client, slot: usize) {
         let Some(mut session) = client.connect(Some(slot), Settings::default()).await else {
             continue;
         };
+        // A node sends no session away that has a cursor.
+        if client.load.extras.is_shared {
+            session.operate("DECLARE stay CURSOR WITH HOLD FOR SELECT 1").await;
+        }
         while client.load.is_running() && session.is_usable() {
             for query in keys {
                 session.read(query, Route::Resident).await;

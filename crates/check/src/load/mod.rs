@@ -65,6 +65,8 @@ pub struct Extras {
     pub traps: Vec<Trap>,
     pub foreign_keys: bool,
     pub locks: bool,
+    /// Others may load the nodes too, and an overloaded one may send its clients elsewhere.
+    pub is_shared: bool,
 }
 
 impl Extras {
@@ -264,6 +266,7 @@ impl Load {
         for slot in 0..sequences {
             tasks.spawn(tickets::drawer(client(), slot, sequences));
         }
+        (0..sequences).for_each(|slot| _ = tasks.spawn(tickets::regular(client(), slot)));
         tasks
     }
 

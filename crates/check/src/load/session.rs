@@ -108,6 +108,7 @@ pub struct Session {
     load: Arc<Load>,
     id: u64,
     pub node: usize,
+    address: String,
     pub settings: Settings,
     connection: Connection,
     prepared: BTreeMap<String, Statement>,
@@ -138,6 +139,7 @@ impl Session {
             id,
             may_be_stale,
             node: target.node,
+            address: target.sql.clone(),
             settings,
             connection,
             prepared: BTreeMap::new(),
@@ -151,8 +153,8 @@ impl Session {
     }
 
     pub fn is_usable(&self) -> bool {
-        let is_member = || self.load.targets().iter().any(|target| target.node == self.node);
-        !self.broken && (self.bypasses() || is_member())
+        let is_welcome = || self.load.targets().iter().any(|target| target.sql == self.address);
+        !self.broken && (self.bypasses() || is_welcome())
     }
 
     /// Whether it goes straight to the PostgreSQL that the cluster follows.

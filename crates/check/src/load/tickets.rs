@@ -17,6 +17,20 @@ pub async fn prepare(targets: &[Target]) -> Result<()> {
     Ok(())
 }
 
+/// Asks a node only for its first sequence. While that node is cut off, a drawer spends most of its time in
+/// waiting for the others. This one is slow enough for the node's numbers to last until there is a new holder.
+pub async fn regular(mut client: Client, slot: usize) {
+    let sql = format!("SELECT nextval('tickets{slot}')");
+    while client.load.is_running() {
+        let settings = client.some_settings();
+        let Some(mut session) = client.connect(Some(slot), settings).await else { continue };
+        while client.load.is_running() && session.is_usable() {
+            session.draw(slot, &sql).await;
+            client.rest(200).await;
+        }
+    }
+}
+
 /// Mostly one number at a time. Some statements draw several, and some cannot say how many beforehand.
 pub async fn drawer(mut client: Client, slot: usize, sequences: usize) {
     while client.load.is_running() {

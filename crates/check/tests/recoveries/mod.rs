@@ -6,14 +6,17 @@ use crate::check;
 
 const LATE_WITNESSES: &str = "--seconds 15 --fault late-witnesses --nodes 8 --shards 2";
 const FALSE_RESUME: &str = "--seconds 15 --fault false-resume --nodes 4";
+/// The missing node holds no replica, which might stop it before the sequencer had acted on its word.
+const LONE_WITNESS: &str = "--seconds 15 --fault false-resume --nodes 6 --shards 1";
 const DYING_SUCCESSOR: &str = "--seconds 15 --fault dying-successor --nodes 6 --shards 1";
 
 const KEPT: &str = "every promise was kept";
 
 /// A story ends where it goes wrong, so the verdict alone would not tell a bug from a run that hung.
-fn catch(story: &str, bug: &str, complaint: &str) {
+fn catch(story: &str, bug: &str, complaint: &str) -> String {
     let report = check(story, Some(bug), "Heals");
     assert!(report.contains(complaint), "{report}");
+    report
 }
 
 #[test]
@@ -32,8 +35,14 @@ fn a_false_resume() {
 }
 
 #[test]
+fn a_false_resume_past_a_node_with_no_replica() {
+    check(LONE_WITNESS, None, KEPT);
+}
+
+#[test]
 fn catches_histories_that_merge() {
-    catch(FALSE_RESUME, "histories-merge", "was acknowledged and is lost");
+    let report = catch(LONE_WITNESS, "histories-merge", "was acknowledged and is lost");
+    assert!(report.contains("only the sequencer can stop it"), "{report}");
 }
 
 #[test]
