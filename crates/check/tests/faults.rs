@@ -102,6 +102,8 @@ fn check(arguments: &str, bug: Option<&str>, verdict: &str) -> String {
     let broken: String = report.split_inclusive('\n').filter(|it| !it.starts_with("ok ")).collect();
     assert!(is_right, "tributary-check {arguments}: expected {verdict:?}\n{broken}{log}");
     assert_eq!(output.status.success(), bug.is_none());
+    // The record of a test that passes shows how near it came to the other verdict.
+    println!("{report}");
     // `scripts/test` names these runs, since many would mean that the server has become slow.
     if report.contains("in overtime") {
         println!("It needed overtime.");
