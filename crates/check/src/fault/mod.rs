@@ -233,7 +233,7 @@ impl<'a> Saboteur<'a> {
             }
             // One long story may have outlasted the run's time by more than this.
             let began = *overtime.get_or_insert_with(Instant::now);
-            if began.elapsed() >= OVERTIME || !self.load.recorder.so_far(verify::falls_short) {
+            if began.elapsed() >= OVERTIME || self.has_done_enough().await {
                 self.end_health();
                 self.cluster.revive()?;
                 ensure!(!self.cluster.has_crashed, "nodes to stay up");
@@ -241,6 +241,11 @@ impl<'a> Saboteur<'a> {
             }
             self.load.recorder.record(Event::Overtime);
         }
+    }
+
+    async fn has_done_enough(&self) -> bool {
+        !self.load.recorder.so_far(verify::falls_short)
+            && self.load.check_results_were_kept().await.is_ok()
     }
 
     async fn recover(&mut self) -> Result<()> {
