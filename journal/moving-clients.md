@@ -57,9 +57,53 @@ Any other subset needs `--no-balancing`.
 - Any peer whose requests waited a third as long was taken to have room. But clients that wait for each reply meet mostly the start of a stall, so of two nodes that stalled alike, the empty one could seem three times as quick.
   That failed one run of the test in 21. A peer whose own wait is long must now be ten times as quick.
 
+## On forty servers it moved too few
+
+In [that run](fifth-large-run.md) the worst machines' clients still waited for 14 to 52 s. Each machine's own record shows two causes, and only one is the server's.
+
+| machines, in the fourth step | reads that the server took, thousands a second | connections left | wait in the socket, ms | then, for the node to be current | a bare round trip from there |
+| --- | --- | --- | --- | --- | --- |
+| most | 50 to 59 | 2,400 to 2,800 | 3 to 25 | 0 | 7 to 13 |
+| three of the four that were stopped for 20 ms in every 30 | 10 to 15 | 2,300 to 2,800 | 12 to 19 | **91 to 121** | 9 |
+| six that lost half their time to other tenants | 0 to 4 | 130 to 720 | 2 to 3 | 130 to 250 | **47 to 84** |
+
+1. **The signal was blind.** A node that has given up its lease reads its sockets as promptly as any, and its requests then wait for a bound. So those three ended no connection at all, and the six took themselves for calm and asked for more.
+2. **The generator shared the slow machine.** The six had moved most of their clients. But those then crossed a tunnel that ran on the same stolen cores, and 2,048 connections at such round trips carried 15,000 to 21,000 reads a second, of 44,000 offered. No server can mend that.
+   That step also ran at the cluster's peak, where by design nobody is moved.
+
+What changed:
+
+- **The wait now includes that for a bound,** which the node times ten times a second as a read would meet it. So it is known with no clients too, and does not depend on what they ask.
+  *Not taken:* the time of whole statements, since a client with slow queries would be sent from node to node for ever. Nor that of held reads, which is the same on all nodes.
+- **A node whose requests wait beside idle cores ends up to half of that idle share a second,** and not a tenth. Stolen time looks idle, and fewer clients do not shorten such waits. A node that is simply full keeps the slow pace.
+- **One second without room no longer ends a spell.** Peers had 250 ms to answer, as measured on the slow node. The logs have spells of one and two seconds, each of which began again from nothing.
+- A session with `idle_session_timeout` was never moved, by an accident of the code. One with a watch is still spared, and now has a test.
+- The generator's connections that have moved go home after 10 to 30 s if that node is ready, as a pool's are renewed. Otherwise a machine that was slow for a moment would stay empty for the rest of a run.
+
+Four nodes of one core, each with its own generator of 512 connections, all on a fifth core. One is stopped for 20 ms in every 30. Each row is one run, on a machine with twice as many runnable threads as cores.
+
+| requests a second, and the round trip between nodes | | connections left after 12 s, and 34 | p99 from 20 to 35 s, ms: all clients | the slow node's | the other three's |
+| --- | --- | --- | --- | --- | --- |
+| 20,000, 4 ms | before | 293, 166 | 31 | 65 | 13 to 26 |
+| | after | 0, 0 | 39 | 39 | 34 to 47 |
+| 28,000, loopback | before | 254, 0 | 78 | 102 | 65 to 74 |
+| | before | 260, 0 | 129 | 164 | 98 to 107 |
+| | after | 0, 0 | 98 | 102 | 92 to 102 |
+| | after | 0, 0 | 39 | 55 | 30 to 53 |
+| 36,000, loopback | before | 280, 0 | 92 | 129 | 65 to 72 |
+| | after | 0, 0 | **2,294** | 2,359 | 102 to 125 |
+
+**The node is empty after 12 s, where it took 22 to 26 or never was.** The old build meets the aim here too, since the p99 of this machine hides a wait of 20 ms, and a bound takes little time on four nodes.
+In the last row the generators' core was full before the fault, so the backlog of the first six seconds was never worked off. That backlog is the floor: three seconds to be sure, and three for a balancer to act.
+
+The history check's "watcher" that lost its connection on forty servers holds no watch. It only reads two keys again and again, and the slowest node was turning clients away at about that time.
+
+**A returning node is unready until it has its mirrors,** with no client of its own. The simulator now shows that with an empty disk too, and for the node that makes the plan.
+*A wrong guess:* that test first failed, and we blamed that node's lack of a plan. In fact no client was reading anywhere, so its stand-in had rightly dropped all mirrors. A node's results are not warmed.
+
 ## What is left
 
-- It has not been run on real machines.
+- The changes above have not been run on forty servers.
 - In front of a PostgreSQL a node fails `/readyz`, but ends no connection, since that needs to know that the session holds nothing there.
 - A node whose clients have a backlog stays overloaded until that is worked off, and so moves more than it must.
 - Clients come back only as their pools renew connections.

@@ -11,7 +11,7 @@ mod lean;
 mod lookaside;
 mod sql;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
@@ -37,6 +37,8 @@ pub const PATIENCE: Duration = Duration::from_secs(120);
 /// A connection that gives no answer for this long is taken to be dead. A live node refuses sooner.
 const SILENCE: Duration = Duration::from_secs(10);
 const CONNECTING: Duration = Duration::from_secs(5);
+/// The seconds for which a connection that has moved stays away, as a pool's lasts until the pool renews it.
+const LIFETIME: Range<f64> = 10.0..30.0;
 const LONGEST_BACKOFF: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
@@ -65,7 +67,7 @@ pub struct Target {
     pub twin: bool,
     /// Whether sessions set `synchronous_commit = local`.
     pub local_commit: bool,
-    /// Whether a connection that is lost moves to any other node, and not to the next.
+    /// Whether a connection that is lost moves to any other node, and not to the next. It then [returns](Link::renew).
     pub spreads: bool,
     pub unready: Unready,
     /// Whether to use the lean client in place of the stock driver. The rival with Redis cannot.
@@ -196,10 +198,13 @@ pub struct Effort {
     pub in_doubt: bool,
 }
 
-/// One connection. If it is lost it moves to another node, and stays there.
+/// One connection. If it is lost it moves to another node.
 pub struct Link {
     target: Target,
+    home: usize,
     current: RefCell<(usize, Rc<Session>)>,
+    /// When to try its home again.
+    expiry: Cell<Option<Instant>>,
 }
 
 impl Link {
@@ -210,7 +215,8 @@ impl Link {
             match Session::open(target, node).await {
                 Ok(session) => {
                     let current = RefCell::new((node, Rc::new(session)));
-                    return Ok(Link { target: target.clone(), current });
+                    let (home, expiry) = (node % target.sql.len(), Cell::new(None));
+                    return Ok(Link { target: target.clone(), home, current, expiry });
                 }
                 Err(Failure::Lost(error)) => return Err(error.context("cannot connect")),
                 Err(failure) => attempts.back_off(failure).await?,
@@ -292,12 +298,33 @@ impl Link {
 
     async fn move_on(&self, lost: usize) {
         for node in self.target.fallbacks(lost) {
-            if let Ok(session) = Session::open(&self.target, node).await {
-                self.current.replace((node, Rc::new(session)));
+            if self.move_to(node).await {
                 return;
             }
         }
     }
+
+    /// Between two requests: goes back to its first node if it has been away for long, and that is ready. A balancer
+    /// would likewise give a node that has recovered the connections that pools renew.
+    pub async fn renew(&self) {
+        if self.expiry.get().is_some_and(|it| it <= Instant::now()) {
+            self.expiry.set(Some(end_of_lifetime()));
+            if !self.target.unready.lock().contains(&self.home) {
+                Box::pin(self.move_to(self.home)).await;
+            }
+        }
+    }
+
+    async fn move_to(&self, node: usize) -> bool {
+        let Ok(session) = Session::open(&self.target, node).await else { return false };
+        self.current.replace((node, Rc::new(session)));
+        self.expiry.set((self.target.spreads && node != self.home).then(end_of_lifetime));
+        true
+    }
+}
+
+fn end_of_lifetime() -> Instant {
+    Instant::now() + Duration::from_secs_f64(rand::random_range(LIFETIME))
 }
 
 #[derive(Default)]

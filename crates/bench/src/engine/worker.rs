@@ -223,6 +223,7 @@ impl Worker {
             }
             self.pool.borrow_mut().write_room += usize::from(request.read.is_none());
             self.gauges.outstanding.fetch_sub(1, Relaxed);
+            link.renew().await;
         }
     }
 

@@ -9,6 +9,7 @@
 
 mod scale;
 
+use std::mem::replace;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU8, AtomicU32, AtomicUsize};
@@ -17,7 +18,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tributary_epoch::{Cluster, Member};
 use tributary_host::{Address, Counter, Host, requests};
 use tributary_value::{SqlError, SqlState};
@@ -32,8 +33,10 @@ const STEPS: [u64; 10] = [61, 137, 83, 113, 71, 149, 97, 53, 127, 109];
 const TIMER_SLACK: Duration = Duration::from_millis(2);
 /// A sample, so that the cost does not grow with the cluster.
 const PEERS_ASKED: usize = 8;
-/// A peer that takes longer has no room.
-const ANSWER_PATIENCE: Duration = Duration::from_millis(250);
+const SECOND: Duration = Duration::from_secs(1);
+/// Peers are asked this long before a second ends, and one that has not answered by then has no room. The delay may well
+/// be this node's own. But an answer from much earlier could predate a load that has come to all nodes at once.
+const ANSWER_PATIENCE: Duration = Duration::from_millis(500);
 
 #[derive(Serialize, Deserialize)]
 struct AskLoad;
@@ -103,17 +106,24 @@ async fn keep_weighing(gateway: Gateway) {
     let (mut scale, mut to_move, mut totals) = (Scale::default(), 0, (0, 0));
     loop {
         gauge.set(scale.weight().into());
-        let (wait, idle) = spend_second(host, balance, to_move).await;
+        let asked = if scale.needs_peers() { sample_of_peers(cluster) } else { Vec::new() };
+        let ((queueing, idle), lag, peers) = tokio::join!(
+            spend_second(host, balance, to_move),
+            async {
+                if scale.has_balancer() { time_bounds(cluster).await } else { Duration::ZERO }
+            },
+            join_all(asked.iter().map(|peer| ask_load(host, peer))),
+        );
+        let wait = queueing + lag;
         scale.note_probes(balance.probes.swap(0, Relaxed));
         let is_taking_clients = scale.is_taking_clients() && gateway.may_answer();
         *balance.load.lock() = Load { wait, idle, is_taking_clients };
-        let asked = if scale.needs_peers(wait) { sample_of_peers(cluster) } else { Vec::new() };
-        let peers = join_all(asked.iter().map(|it| host.call(it, AskLoad, ANSWER_PATIENCE))).await;
         let now = (connections.arrivals(), balance.moved.get() as usize);
-        let before = std::mem::replace(&mut totals, now);
+        let before = replace(&mut totals, now);
         to_move = scale.weigh(&Second {
             wait,
-            peers: peers.into_iter().map(Result::unwrap_or_default).collect(),
+            idle,
+            peers,
             connections: connections.count(),
             arrived: now.0 - before.0,
             moved: now.1 - before.1,
@@ -126,7 +136,7 @@ async fn keep_weighing(gateway: Gateway) {
     }
 }
 
-/// Lets so many connections end, evenly over a second. Returns the mean wait of its requests, and its idle share.
+/// Lets so many connections end, evenly over a second. Returns how long requests lay in their sockets, and its idle share.
 async fn spend_second(host: &Host, balance: &Balance, to_move: usize) -> (Duration, f32) {
     let (mut wait, mut idle) = (Duration::ZERO, 0.0);
     for (step, length) in STEPS.map(Duration::from_millis).into_iter().enumerate() {
@@ -141,6 +151,27 @@ async fn spend_second(host: &Host, balance: &Balance, to_move: usize) -> (Durati
     }
     balance.tickets.store(0, Relaxed);
     (wait / STEPS.len() as u32, idle / STEPS.len() as f32)
+}
+
+/// How long a read would wait, on average over the next second, for this node to be current enough to begin it.
+///
+/// A node that has fallen behind its peers takes requests from its sockets at once, and they wait here instead.
+async fn time_bounds(cluster: &Cluster) -> Duration {
+    let start = Instant::now();
+    let time = async |due: Instant| {
+        sleep_until(due).await;
+        let began = Instant::now();
+        _ = timeout_at(start + SECOND, cluster.find_bound()).await;
+        began.elapsed()
+    };
+    let next = |due: &mut Instant, step| Some(replace(due, *due + Duration::from_millis(step)));
+    let waits = join_all(STEPS.into_iter().scan(start, next).map(time)).await;
+    waits.into_iter().sum::<Duration>() / STEPS.len() as u32
+}
+
+async fn ask_load(host: &Host, peer: &Address) -> Load {
+    sleep(SECOND - ANSWER_PATIENCE).await;
+    host.call(peer, AskLoad, ANSWER_PATIENCE).await.unwrap_or_default()
 }
 
 /// Those that are likeliest to share its balancer: the nodes of its role, and of its zone unless it is alone there.

@@ -2,9 +2,10 @@
 //!
 //! Invariants:
 //!
-//! - The node turns clients away only while at least half of the peers that it has just asked have room. A peer
-//!   with room is taking clients from a load balancer, so they are never all turned away.
-//! - It ends connections only once its own balancer has been told, and while those that it has ended stay away.
+//! - The node turns clients away only while a peer that it has just asked is taking them from a load balancer, so they
+//!   are never all turned away.
+//! - It ends connections only while at least half of those peers have room, once its own balancer has been told, and
+//!   while those that it has ended stay away.
 
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ const LONG_WAIT: Duration = Duration::from_millis(3);
 const FAR_QUICKER: [u32; 2] = [3, 10];
 /// It must also have this share of its cores to spare.
 const LEAST_IDLE: f32 = 0.1;
-/// Seconds in a row, so that a burst or one pause moves nobody.
+/// Seconds in a row, so that a burst or one pause moves nobody. Its peers are likewise full only after so many.
 const CONVICTING: u32 = 3;
 /// Seconds in a row without a long wait, after which it takes clients again.
 const ACQUITTING: u32 = 5;
@@ -25,9 +26,12 @@ const HEEDED_PROBES: u32 = 3;
 const HEEDED_AFTER: u32 = 2;
 /// One that has not probed for so many seconds has gone.
 const LONGEST_SILENCE: u32 = 35;
-/// The percentage of its connections that it ends in the first second. That doubles, up to the most.
+/// The percentage of its connections that it ends in the first second, which shows whether they come back.
 const FIRST_PERCENT: usize = 2;
-const MOST_PERCENT: usize = 10;
+/// That grows so many times each second, up to [`Second::most_percent`].
+const GROWTH: usize = 4;
+/// What a node whose cores are all busy may end in a second. It may be only just over what it can hold.
+const BUSY_PERCENT: usize = 10;
 /// Seconds without ending any, after those that were ended have come back. It doubles each time, up to the longest.
 const FIRST_REST: u32 = 4;
 const LONGEST_REST: u32 = 300;
@@ -39,7 +43,7 @@ pub const FULL_WEIGHT: u8 = 100;
 /// A node's, over the last second.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Load {
-    /// How long a request waited for a worker, on average.
+    /// How long a request waited before it could begin, on average: for a worker, and for the node to be current.
     pub wait: Duration,
     /// The share of its cores' time that it had to spare.
     pub idle: f32,
@@ -57,6 +61,7 @@ impl Load {
 #[derive(Clone, Default)]
 pub struct Second {
     pub wait: Duration,
+    pub idle: f32,
     /// Of those that were asked, if they [had to be](Scale::needs_peers). One that did not answer has the default.
     pub peers: Vec<Load>,
     pub connections: usize,
@@ -65,8 +70,18 @@ pub struct Second {
     pub moved: usize,
 }
 
+impl Second {
+    /// Requests that wait beside idle cores show that the node is kept from running, since stolen time looks idle.
+    /// Having fewer clients does not shorten those waits, so that share of them leaves within two seconds.
+    fn most_percent(&self) -> usize {
+        BUSY_PERCENT.max((50.0 * self.idle) as usize)
+    }
+}
+
 pub struct Scale {
-    /// Seconds in a row for which it has been overloaded beside peers with room.
+    /// Whether requests waited long in the last second.
+    is_overloaded: bool,
+    /// Seconds in a row for which they have, unless its peers were found to have no room.
     strikes: u32,
     weight: u8,
     /// Seconds since the last probe.
@@ -80,7 +95,9 @@ pub struct Scale {
 #[derive(Default)]
 struct Spell {
     connections_at_first: usize,
+    /// Seconds in a row without a long wait, and without room at its peers.
     calm: u32,
+    crowded: u32,
     /// Since it began: the probes, and the seconds from the first of them.
     probes: u32,
     told_for: u32,
@@ -94,6 +111,7 @@ struct Spell {
 impl Default for Scale {
     fn default() -> Scale {
         Scale {
+            is_overloaded: false,
             strikes: 0,
             weight: FULL_WEIGHT,
             silence: u32::MAX,
@@ -122,21 +140,24 @@ impl Scale {
         self.has_balancer() && self.spell.is_none()
     }
 
-    fn has_balancer(&self) -> bool {
+    pub fn has_balancer(&self) -> bool {
         self.silence < LONGEST_SILENCE
     }
 
-    /// Whether the verdict on a second in which requests had to `wait` so long depends on the peers.
-    pub fn needs_peers(&self, wait: Duration) -> bool {
-        self.has_balancer() && (wait >= LONG_WAIT || self.spell.is_some())
+    /// Whether the verdict on the next second depends on the peers.
+    pub fn needs_peers(&self) -> bool {
+        self.has_balancer() && (self.is_overloaded || self.spell.is_some())
     }
 
     /// Returns how many connections to end in the next second.
     pub fn weigh(&mut self, second: &Second) -> usize {
         let with_room = second.peers.iter().filter(|it| it.has_room_beside(second.wait)).count();
-        let have_room = self.has_balancer() && with_room > 0 && 2 * with_room >= second.peers.len();
+        let has_stand_in =
+            self.has_balancer() && second.peers.iter().any(|it| it.is_taking_clients);
+        let have_room = has_stand_in && 2 * with_room >= second.peers.len();
         let is_overloaded = second.wait >= LONG_WAIT;
-        self.strikes = if is_overloaded && have_room { self.strikes + 1 } else { 0 };
+        let is_first = !std::mem::replace(&mut self.is_overloaded, is_overloaded);
+        self.strikes = if is_overloaded && (have_room || is_first) { self.strikes + 1 } else { 0 };
         let Some(spell) = &mut self.spell else {
             self.weight = FULL_WEIGHT.min(self.weight + WEIGHT_GAIN);
             if self.strikes >= CONVICTING {
@@ -147,8 +168,8 @@ impl Scale {
             }
             return 0;
         };
-        spell.note(second);
-        if !have_room || spell.calm >= ACQUITTING {
+        spell.note(second, have_room);
+        if !has_stand_in || spell.crowded >= CONVICTING || spell.calm >= ACQUITTING {
             let kept = 100 * (second.connections + 1) / (spell.connections_at_first + 1);
             self.weight = kept.clamp(LEAST_WEIGHT.into(), FULL_WEIGHT.into()) as u8;
             self.spell = None;
@@ -159,16 +180,17 @@ impl Scale {
             spell.resting = self.next_rest;
             self.next_rest = LONGEST_REST.min(2 * self.next_rest);
         }
-        if !is_overloaded || spell.resting > 0 || !spell.is_heeded() {
+        if !is_overloaded || !have_room || spell.resting > 0 || !spell.is_heeded() {
             return 0;
         }
-        spell.percent = (2 * spell.percent).clamp(FIRST_PERCENT, MOST_PERCENT);
+        spell.percent = (GROWTH * spell.percent).clamp(FIRST_PERCENT, second.most_percent());
         (spell.connections_at_first * spell.percent).div_ceil(100)
     }
 }
 
 impl Spell {
-    fn note(&mut self, second: &Second) {
+    fn note(&mut self, second: &Second, have_room: bool) {
+        self.crowded = if have_room { 0 } else { self.crowded + 1 };
         self.calm = if second.wait >= LONG_WAIT { 0 } else { self.calm + 1 };
         self.resting = self.resting.saturating_sub(1);
         self.moved += second.moved;
@@ -223,12 +245,31 @@ mod tests {
     #[test]
     fn a_node_moves_no_more_than_it_must_and_then_takes_clients_again_by_degrees() {
         let mut story = Story::new(600);
-        assert_eq!(story.run(12), [0, 0, 0, 0, 0, 20, 40, 80, 100, 100, 100, 0]);
-        assert_eq!((story.second.connections, story.scale.weight()), (560, 0));
-        assert_eq!(story.run(4), [0; 4]);
-        assert_eq!(story.scale.weight(), 56);
-        story.run(22);
+        assert_eq!(story.run(12), [0, 0, 0, 0, 0, 20, 80, 100, 100, 100, 0, 0]);
+        assert_eq!((story.second.connections, story.scale.weight()), (600, 0));
+        assert_eq!(story.run(3), [0; 3]);
+        assert_eq!(story.scale.weight(), 60);
+        story.run(20);
         assert_eq!(story.scale.weight(), FULL_WEIGHT);
+    }
+
+    #[test]
+    fn a_node_that_is_kept_from_running_is_empty_in_ten_seconds() {
+        let mut story = Story::new(0);
+        story.second.idle = 0.7;
+        assert_eq!(story.run(10), [0, 0, 0, 0, 0, 20, 80, 320, 350, 230]);
+    }
+
+    #[test]
+    fn a_moment_without_room_only_pauses_the_moving() {
+        let mut story = Story::new(0);
+        story.run(7);
+        story.second.peers = vec![Load { idle: 0.0, ..ROOMY }; 4];
+        assert_eq!((story.run(2), story.scale.weight()), (vec![0; 2], 0));
+        story.second.peers = vec![ROOMY; 4];
+        assert_eq!(story.run(1), [100]);
+        story.second.peers = vec![Load { is_taking_clients: false, ..ROOMY }; 4];
+        assert!(story.run(1) == [0] && story.scale.weight() > 0);
     }
 
     #[test]
@@ -247,7 +288,7 @@ mod tests {
             story.second.peers = vec![ROOMY, full[0]];
             assert!(story.run(7)[6] > 0 && story.scale.weight() == 0);
             story.second.peers = peers;
-            assert!(story.run(1) == [0] && story.scale.weight() > 0);
+            assert!(story.run(3) == [0; 3] && story.scale.weight() > 0);
         }
     }
 
@@ -270,7 +311,7 @@ mod tests {
         story.probes = 0;
         assert_eq!((story.run(10), story.scale.weight()), (vec![0; 10], 0));
         assert_eq!((story.run(600), story.scale.weight()), (vec![0; 600], FULL_WEIGHT));
-        assert!(!story.scale.is_taking_clients() && !story.scale.needs_peers(20 * MS));
+        assert!(!story.scale.is_taking_clients() && !story.scale.needs_peers());
     }
 
     #[test]

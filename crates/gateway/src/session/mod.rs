@@ -288,9 +288,11 @@ impl Session {
             && self.watching.watches().is_none()
     }
 
-    /// Outside a transaction: whether it has no cursor, and any node would show a new session all that it has seen.
+    /// Whether it holds nothing, and any node would show a new session all that it has seen.
     pub(crate) fn is_free_to_move(&mut self) -> bool {
-        self.cursors.is_empty()
+        !self.may_hold_locks()
+            && self.watching.watches().is_none()
+            && self.cursors.is_empty()
             && self.caller.doubt().is_none()
             && self.shared.cluster.has_settled(self.caller.progress.epoch())
     }

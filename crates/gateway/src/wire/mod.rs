@@ -188,14 +188,14 @@ async fn converse(
             if input.is_empty() {
                 statements = 0;
             }
-            let is_plain = input.is_empty() && protocol.waits_only_for_its_client();
-            if is_plain
-                && shared.balance.has_tickets()
+            if shared.balance.has_tickets()
+                && input.is_empty()
                 && protocol.is_free_to_move()
                 && let Some(error) = shared.balance.take_ticket()
             {
                 return Box::pin(see_off(stream, protocol, error)).await;
             }
+            let is_plain = input.is_empty() && protocol.waits_only_for_its_client();
             if is_plain && poll_fn(|it| Poll::Ready(send_at_once(it, stream, protocol))).await? {
                 protocol.session.caller.forget_assurance();
                 spare::give(Use::Output, &mut protocol.session.out.0);

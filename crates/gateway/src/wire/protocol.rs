@@ -161,10 +161,10 @@ impl Protocol {
         self.is_idle() && self.session.waits_only_for_its_client()
     }
 
-    /// For one that [waits only for its client](Self::waits_only_for_its_client): whether it has just answered a request,
-    /// and the client would lose nothing by going on elsewhere.
+    /// Whether it has just answered a request, and the client would lose nothing by going on elsewhere.
     pub fn is_free_to_move(&mut self) -> bool {
         self.finished_reply
+            && self.is_idle()
             && self.session.out.0.ends_with(b"Z\0\0\0\x05I")
             && self.session.is_free_to_move()
     }

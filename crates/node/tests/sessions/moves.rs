@@ -2,6 +2,7 @@
 
 use tokio::time::sleep;
 use tributary_host::Traffic;
+use tributary_host::memory::Conditions;
 
 use super::*;
 
@@ -51,16 +52,17 @@ async fn only_sessions_that_hold_nothing_are_ended_and_what_they_send_next_is_no
         holding("BEGIN").await,
         holding("SELECT pg_advisory_lock(1)").await,
         holding("DECLARE c CURSOR WITH HOLD FOR SELECT 1").await,
+        holding("WATCH CACHE votes_for (1)").await,
     ]
     .map(reading);
-    let reader = reading(holding("SELECT 1").await);
+    let reader = reading(holding("SET idle_session_timeout = '1h'").await);
     let vote = |voter| format!("INSERT INTO votes VALUES (2, {voter})");
     let writer = ended_after(connect(&nodes[0]).await, vote);
     set_waits(&nodes, [20, 0, 0]);
     nodes.iter().for_each(start_probing);
     let (holders, reader, writer) =
         tokio::join!(futures::future::join_all(holders), reader, writer);
-    assert_eq!((holders, reader.is_some()), (vec![None; 3], true));
+    assert_eq!((holders, reader.is_some()), (vec![None; 4], true));
     let count = run(&mut nodes[1].gateway.session(), UNCACHED_COUNT).await;
     assert_eq!(count, Value::Int(writer.unwrap().into()));
     assert_eq!([0, 1].map(|at| nodes[at].gateway.weight()), [0, 100]);
@@ -77,5 +79,26 @@ async fn none_is_ended_when_all_are_overloaded_or_a_balancer_is_missing() {
         nodes[probed].iter().for_each(start_probing);
         assert_eq!(ended_after(connect(&nodes[0]).await, |_| COUNT.into()).await, None);
         assert_eq!(nodes[0].gateway.weight(), 100);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_too_slow_for_a_lease_moves_its_clients_although_no_request_lies_in_a_socket()
+ {
+    let (network, nodes) = start(23).await;
+    set_waits(&nodes, [0, 0, 0]);
+    nodes.iter().for_each(start_probing);
+    let client = connect(&nodes[2]).await;
+    let far = Conditions { delay: SECOND / 5, ..Conditions::default() };
+    for other in &nodes[..2] {
+        let (slow, other) = (nodes[2].host.address(), other.host.address());
+        network.set_link_conditions(slow, other, far);
+        network.set_link_conditions(other, slow, far);
+    }
+    assert!(ended_after(client, |_| COUNT.into()).await.is_some());
+    // Nor does it ask for more once it has none.
+    for _ in 0..20 {
+        assert_eq!([0, 1, 2].map(|at| nodes[at].gateway.weight()), [100, 100, 0]);
+        sleep(SECOND).await;
     }
 }

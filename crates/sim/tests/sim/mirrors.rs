@@ -196,16 +196,38 @@ async fn a_large_cluster_mirrors_an_index_soon_after_building_it_on_however_many
 
 #[tokio::test(start_paused = true)]
 async fn a_node_that_restarts_is_warm_once_it_has_its_mirrors_again() {
-    let stage = mirrored(WHOLE).await;
-    stage.fleet.cut_power(5);
-    stage.fleet.boot(5);
-    for _ in 0..2000 {
-        sleep(Duration::from_millis(5)).await;
-        if let Some(node) = stage.fleet.node(5).filter(|it| it.shards.is_warm()) {
-            let total = |name| node.host.metrics().total(name);
-            assert_eq!(total("tributary_mirror_missing_blocks"), 0.0);
-            return assert!(total("tributary_mirror_bytes") > 50_000.0);
+    for (id, is_emptied, away) in [(6, false, 0), (6, true, 3), (1, false, 0), (1, true, 3)] {
+        let stage = mirrored(WHOLE).await;
+        let machine = stage.fleet.machine_of(tributary_epoch::NodeId(id)).unwrap();
+        stage.fleet.cut_power(machine);
+        if is_emptied {
+            stage.fleet.empty_disk(machine);
         }
+        // No client comes to it meanwhile, but another node's keep the mirrors wanted.
+        let reading = async {
+            for follower in (0..FOLLOWERS).cycle().take(100) {
+                let feed = FEED.replace("$1", &follower.to_string());
+                _ = stage.try_on((machine + 1) % NODES, &feed).await;
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        let returning = async {
+            sleep(Duration::from_secs(away)).await;
+            stage.fleet.boot(machine);
+            loop {
+                sleep(Duration::from_millis(5)).await;
+                if let Some(node) = stage.fleet.node(machine).filter(|it| it.shards.is_warm()) {
+                    break node;
+                }
+            }
+        };
+        let node = tokio::select! {
+            biased;
+            node = returning => node,
+            () = reading => panic!("it is never warm"),
+        };
+        let total = |name| node.host.metrics().total(name);
+        assert_eq!(total("tributary_mirror_missing_blocks"), 0.0, "{id} {is_emptied}");
+        assert!(total("tributary_mirror_bytes") > 50_000.0, "{id} {is_emptied}");
     }
-    panic!("it is never warm");
 }
