@@ -9,7 +9,8 @@
 use std::collections::BTreeSet;
 
 use tributary_schema::{
-    Aggregate, AggregateFunction, Attribute, Catalog, Collation, Rel, Upstream,
+    Aggregate, AggregateFunction, Attribute, Catalog, Collation, Over, Rel, Upstream, WindowCall,
+    WindowFunction,
 };
 use tributary_sql::Needs;
 use tributary_value::planning::{self, Limits};
@@ -142,7 +143,7 @@ pub fn refusal(attribute: &Attribute) -> String {
 }
 
 /// What is known of a value.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 struct Trace<'a> {
     /// The column that it is, and its table's oid.
     column: Option<(u32, &'a Attribute)>,
@@ -205,6 +206,9 @@ struct Tracer<'a> {
 
 impl<'a> Tracer<'a> {
     fn rel(&mut self, rel: &Rel) -> Checked<Vec<Trace<'a>>> {
+        if let Rel::Recursive { first, step, .. } = rel {
+            return self.recursion(first, step);
+        }
         let mut inputs: Vec<Vec<Trace>> = Vec::new();
         for (input, deeper) in rel.inputs() {
             self.rows.extend((deeper > 0).then(|| inputs.concat()));
@@ -215,6 +219,37 @@ impl<'a> Tracer<'a> {
         let made = self.operator(rel, &inputs);
         self.rows.pop();
         made
+    }
+
+    /// What is known of a column can pass to another with each level.
+    fn recursion(&mut self, first: &Rel, step: &Rel) -> Checked<Vec<Trace<'a>>> {
+        let mut row =
+            self.rel(first)?.into_iter().map(|it| combine([it])).collect::<Checked<Vec<_>>>()?;
+        loop {
+            self.rows.push(row.clone());
+            let made = self.rel(step);
+            self.rows.pop();
+            let both = row.iter().zip(made?).map(|(known, made)| combine([*known, made]));
+            let both = both.collect::<Checked<Vec<_>>>()?;
+            if std::mem::replace(&mut row, both) == row {
+                return Ok(row);
+            }
+        }
+    }
+
+    fn window(&mut self, over: &Over) -> Checked<Vec<Trace<'a>>> {
+        use WindowFunction::{FirstValue, Lag, LastValue, Lead, NthValue};
+        over.expressions().into_iter().try_for_each(|it| self.operands([it]).map(drop))?;
+        // Partitions come in no order that PostgreSQL promises.
+        over.order.iter().try_for_each(|key| self.ordered([&key.expr]).map(drop))?;
+        let call = |call: &WindowCall| match &call.function {
+            WindowFunction::Aggregate(aggregate) => self.aggregate(aggregate),
+            Lag | Lead | FirstValue | LastValue | NthValue => {
+                self.either(call.arguments.iter().step_by(2))
+            }
+            _ => Ok(Trace::default()),
+        };
+        over.calls.iter().map(call).collect()
     }
 
     fn operator(&mut self, rel: &Rel, inputs: &[Vec<Trace<'a>>]) -> Checked<Vec<Trace<'a>>> {
@@ -232,10 +267,10 @@ impl<'a> Tracer<'a> {
                     .map(|at| followed.attribute(at).map(trace).unwrap_or_default())
                     .collect())
             }
-            Rel::Window { .. } => Err("it has a window function".into()),
-            Rel::Recursive { .. } | Rel::Working { .. } => Err("it has WITH RECURSIVE".into()),
+            Rel::Window { over, .. } => Ok([inputs.concat(), self.window(over)?].concat()),
+            Rel::Recursive { .. } => unreachable!("its step reads its own rows"),
             Rel::System { .. } => Err("it reads a system catalog".into()),
-            Rel::Project { columns, .. } => {
+            Rel::Project { columns, .. } | Rel::Working { row: columns } => {
                 columns.iter().map(|column| self.expr(column)).collect()
             }
             Rel::Aggregate { groups, aggregates, .. } => {

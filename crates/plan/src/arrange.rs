@@ -233,7 +233,7 @@ fn push(relation: &mut Relation, condition: &Expr) -> bool {
         can_pass
     };
     // `price::text = '5'` holds for only some of the rows of a group.
-    let keeps_groups_whole = |input: &Select| {
+    let keeps_groups_whole = |vars: &[Var], input: &Select| {
         !tells_equals_apart(condition, &|read| {
             let mut columns = vars.iter().zip(&input.columns);
             columns.any(|(var, it)| *var == read && has_spellings(it, &input.block))
@@ -243,16 +243,30 @@ fn push(relation: &mut Relation, condition: &Expr) -> bool {
         Form::Union(branches) => branches.iter_mut().all(|branch| push_into(branch, vars.len())),
         Form::Aggregate { input, .. } => {
             let groups = input.columns.len();
-            groups > 0 && keeps_groups_whole(input) && push_into(input, groups)
+            groups > 0 && keeps_groups_whole(vars, input) && push_into(input, groups)
         }
         Form::First { input, groups, .. } => {
             let is_group = |column: &Expr| input.columns[..*groups].contains(column);
             let mut read = vars.iter().zip(&input.columns);
             read.all(|(var, column)| is_group(column) || !condition.columns().contains(var))
-                && keeps_groups_whole(input)
+                && keeps_groups_whole(vars, input)
                 && push_into(input, vars.len())
         }
-        Form::Values(_) | Form::Unnest { .. } | Form::Top(_) => false,
+        Form::Over(it) => {
+            it.note_cut(vars, condition);
+            let (Partitioned { input: Ranked { select, .. }, over, .. }, read) =
+                (&mut **it, condition.columns());
+            let (calls, vars) = vars.split_at(over.calls.len());
+            let mut columns = vars.iter().zip(&select.columns);
+            let inside = substitute(condition, vars, &select.columns);
+            let can_pass = calls.iter().all(|var| !read.contains(var))
+                && columns.all(|(var, it)| over.partition.contains(it) || !read.contains(var))
+                && keeps_groups_whole(vars, select)
+                && is_manageable(&inside);
+            select.block.conditions.extend(can_pass.then_some(inside));
+            can_pass
+        }
+        Form::Values(_) | Form::Unnest { .. } | Form::Top(_) | Form::Recursive(_) => false,
     }
 }
 

@@ -44,7 +44,7 @@ pub fn outline(catalog: &Catalog, cache: &Cache, shards: usize) -> Vec<Explained
             false if decoration.source.definition.order.is_empty() => "",
             false => " (the first row of each key)",
         };
-        drawing.step(1, "Shared cells", format!(", joined when read{which}"));
+        drawing.step(1, "Looked up", format!(" for each row shown{which}"));
         drawing.scan(2, decoration);
     }
     drawing.steps
@@ -94,6 +94,14 @@ impl Drawing<'_> {
             Operator::Union { inputs } => ("Union", "".into(), inputs.iter().collect()),
             Operator::Either(ways) => {
                 ("Either", ", whichever reads less for the key".into(), ways.iter().collect())
+            }
+            Operator::Over(it) => {
+                let how = if it.cut.is_some() { "the first rows of each" } else { "each whole" };
+                ("Window functions", format!(" (partial), over {how} partition"), vec![&it.input])
+            }
+            Operator::Recursive(it) => {
+                let detail = " (partial), reading its step for each row".into();
+                ("Recursion", detail, vec![&it.join.left, &it.join.right])
             }
             Operator::Presuming(it) => return self.operator(depth, &it.unchecked),
         };

@@ -47,6 +47,11 @@ fn gather<'a>(operator: &'a Operator, is_reduced: bool, scans: &mut Vec<(&'a Sca
             gather(&join.right, is_reduced, scans);
         }
         Operator::Union { inputs } => inputs.iter().for_each(|it| gather(it, is_reduced, scans)),
+        Operator::Over(it) => gather(&it.input, is_reduced, scans),
+        Operator::Recursive(it) => {
+            gather(&it.join.left, is_reduced, scans);
+            gather(&it.join.right, is_reduced, scans);
+        }
         // A fill takes the other way where one would read too much.
         Operator::Either(ways) => gather(&ways[0], false, scans),
         Operator::Presuming(it) => gather(&it.unchecked, is_reduced, scans),

@@ -4,13 +4,13 @@
 //!
 //! 1. [`translate`] flattens a `Rel` into [`logic`] blocks: sets of joined relations and
 //!    conditions over uniquely numbered variables. On the way, [`summarise`] turns what
-//!    aggregates it can into tallies that the shards keep, and [`ties`] completes the order of each limit.
+//!    aggregates it can into tallies that the shards keep, [`ranks`] does so for a rank, and [`ties`] completes the order of each limit.
 //! 2. [`arrange`] orders a block's relations so that each is looked up by a key that is already
 //!    known, starting from the cache's arguments, and finds the one that is in the query's order.
 //!    First, [`decorate`] takes out the joins that only add columns, [`split`] makes keys of lists
 //!    and of alternatives, and [`equalities`] and [`exists`] bring spellings to one form. Where only
 //!    the data can say which order is better, [`rivals`] keeps two. Where no relation is in the
-//!    query's order, [`children`] may still limit one.
+//!    query's order, [`children`] may still limit one. [`partitions`] spares window functions the rows that do not count.
 //! 3. [`lower`] builds the operators, and [`access`] picks the source behind each scan.
 //!
 //! The aim is that a fill asks one shard for each key, and costs in proportion to its answer.
@@ -29,6 +29,8 @@ mod footprint;
 mod limits;
 mod logic;
 mod lower;
+mod partitions;
+mod ranks;
 mod regroup;
 mod rename;
 mod rivals;

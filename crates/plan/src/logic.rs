@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tributary_schema::{Aggregate, Matching, Ranking, SortKey, TableId};
+use tributary_schema::{Aggregate, Cut, Matching, Over, Ranking, SortKey, TableId};
 use tributary_value::{Comparison, Direction, Expr, Value};
 
 use crate::spread::Spread;
@@ -82,6 +82,26 @@ pub enum Form {
         order: Vec<SortKey>,
     },
     Top(Ranked),
+    /// The value of each call, and then the columns of `input`, the last of which are the keys of its order.
+    Over(Box<Partitioned>),
+    /// The columns of both selects, and then the level.
+    Recursive(Box<Recursive>),
+}
+
+#[derive(Clone, Debug)]
+pub struct Partitioned {
+    /// Its order starts with the window's whole order, and is complete. It has no limit.
+    pub input: Ranked,
+    pub over: Over,
+    pub cut: Option<Cut>,
+}
+
+/// The second term runs for each row of the level before, which it reads as the variables `working`.
+#[derive(Clone, Debug)]
+pub struct Recursive {
+    pub terms: [Select; 2],
+    pub working: Vec<Var>,
+    pub distinct: bool,
 }
 
 /// Rows that one shard can keep up to date by itself.
@@ -300,7 +320,7 @@ impl Block {
 }
 
 impl Select {
-    fn mentions(&self) -> Vars {
+    pub fn mentions(&self) -> Vars {
         &self.block.mentions() | &mentions(&self.columns)
     }
 }
@@ -325,7 +345,11 @@ impl Relation {
 
     /// Its variables, and those of every relation within it.
     pub fn defines(&self) -> Vars {
-        self.within().flat_map(Relation::defines).chain(self.vars()).collect()
+        let working = match self {
+            Relation::Derived { form: Form::Recursive(it), .. } => it.working.clone(),
+            _ => Vec::new(),
+        };
+        self.within().flat_map(Relation::defines).chain(self.vars()).chain(working).collect()
     }
 
     /// How many tables and lists it reads.
@@ -341,6 +365,10 @@ impl Relation {
             | Relation::Derived { form: Form::Top(Ranked { select: input, .. }), .. } => {
                 std::slice::from_ref(input)
             }
+            Relation::Derived { form: Form::Over(it), .. } => {
+                std::slice::from_ref(&it.input.select)
+            }
+            Relation::Derived { form: Form::Recursive(it), .. } => &it.terms[..],
             _ => &[],
         };
         selects.iter().flat_map(|select| &select.block.items).map(|item| &item.relation)
@@ -364,6 +392,12 @@ impl Relation {
                 let bounds = ranking.limit.iter().chain(&ranking.offset).chain(sorted_by(ties));
                 &select.mentions() | &mentions(sorted_by(&ranking.order).chain(bounds))
             }
+            Form::Over(it) => {
+                let (order, most) = (it.input.whole_order(), it.cut.iter().map(|cut| &cut.most));
+                let read = it.over.expressions().into_iter().chain(sorted_by(&order)).chain(most);
+                &it.input.select.mentions() | &mentions(read)
+            }
+            Form::Recursive(it) => it.terms.iter().flat_map(Select::mentions).collect(),
         }
     }
 }

@@ -1,7 +1,10 @@
 //! Builds operators from blocks. Variables become positions here, in a row or in the environment,
 //! and each row is cut down to the columns that something downstream reads.
 
-use tributary_schema::{Aggregate, Join, Operator, Plan, Presumption, Ranking, Scan, SortKey};
+use tributary_schema::{
+    Aggregate, Cut, Join, Matching, Operator, Partitions, Plan, Presumption, Ranking, Recursion,
+    Scan, SortKey,
+};
 use tributary_value::{Comparison, Expr};
 
 use crate::access::Sources;
@@ -12,6 +15,7 @@ use crate::decorate::{Decoration, defer_columns, peel};
 use crate::equalities::{drop_idle_tests, in_keyed_columns, name_rows_directly};
 use crate::exists::drive_if_keyless;
 use crate::logic::*;
+use crate::partitions::limit_partition;
 use crate::rivals::{by_time_or_in_order, may_be_many, rivals};
 use crate::split::{expand_lists, limit_branches, split_alternatives};
 use crate::summarise::{as_first_row, from_sources};
@@ -68,7 +72,7 @@ fn find_list(Select { block, columns }: &Select, env: &[Var]) -> Option<usize> {
 }
 
 /// Each array that some value which `suits` is looked for in, and the block without that search.
-/// It may be among the conditions, or beneath a grouping by that value, since no group then has
+/// It may be among the conditions, or beneath a grouping or a partition by that value, since no group then has
 /// the rows of two elements.
 fn lists_of(block: &Block, suits: &dyn Fn(&Expr) -> bool) -> Vec<(Var, Block)> {
     let search = |(position, condition): (usize, &Expr)| {
@@ -80,20 +84,26 @@ fn lists_of(block: &Block, suits: &dyn Fn(&Expr) -> bool) -> Vec<(Var, Block)> {
     };
     let mut lists: Vec<_> = block.conditions.iter().enumerate().filter_map(search).collect();
     for (position, item) in block.items.iter().enumerate().filter(|(_, item)| item.is_inner()) {
-        let Relation::Derived { vars, form: Form::Aggregate { input, aggregates } } =
-            &item.relation
-        else {
-            continue;
+        let Relation::Derived { vars, form } = &item.relation else { continue };
+        let (input, groups, vars) = match form {
+            Form::Aggregate { input, .. } => (input, &input.columns, &vars[..]),
+            Form::Over(it) => (&it.input.select, &it.over.partition, &vars[it.over.calls.len()..]),
+            _ => continue,
         };
         let is_group = |value: &Expr| {
-            let mut groups = input.columns.iter().zip(vars);
-            groups.any(|(group, var)| group == value && suits(&Expr::Column(*var)))
+            let mut columns = input.columns.iter().zip(vars);
+            groups.contains(value)
+                && columns.any(|(column, var)| column == value && suits(&Expr::Column(*var)))
         };
-        for (list, rest) in lists_of(&input.block, &is_group) {
-            let input = Select { block: rest, columns: input.columns.clone() };
-            let (form, mut rest) =
-                (Form::Aggregate { input, aggregates: aggregates.clone() }, block.clone());
-            rest.items[position].relation = Relation::Derived { vars: vars.clone(), form };
+        for (list, inner) in lists_of(&input.block, &is_group) {
+            let mut rest = block.clone();
+            match &mut rest.items[position].relation {
+                Relation::Derived { form: Form::Aggregate { input, .. }, .. } => {
+                    input.block = inner
+                }
+                Relation::Derived { form: Form::Over(it), .. } => it.input.select.block = inner,
+                _ => unreachable!("it is a copy"),
+            }
             lists.push((list, rest));
         }
     }
@@ -177,6 +187,7 @@ impl Lowering<'_, '_> {
         split_alternatives(block, needed, window.is_some(), &mut self.branches);
         if let Some(window) = window {
             limit_branches(block, window, &mut self.names);
+            limit_partition(block, window, &mut self.names);
         }
         let order = window.map(|Limited { ranking: Ranking { order, .. }, .. }| {
             storable_order(in_keyed_columns(block, order).as_ref().unwrap_or(order))
@@ -331,7 +342,56 @@ impl Lowering<'_, '_> {
                     Operator::Top { input, ranking: Ranking { order, ..bounds } }
                 })
             }
+            Form::Over(it) => self.over(*it, env),
+            Form::Recursive(it) => self.recursion(*it, env),
         }
+    }
+
+    fn over(&mut self, mut it: Partitioned, env: &[Var]) -> Operator {
+        let (shown, order) = (std::mem::take(&mut it.input.select.columns), it.input.whole_order());
+        // A call's arguments are evaluated only where it needs them, so the rows carry their variables.
+        let (own, mut columns) = (it.input.select.block.vars(), it.over.partition.clone());
+        let mut carry = |expr: &Expr| {
+            expr.clone().replace_columns(|var| match own.contains(&var) {
+                true => column_for(&mut columns, &Expr::Column(var)),
+                false => resolve(&Expr::Column(var), &[], env),
+            })
+        };
+        let mut over = it.over.map(&mut carry);
+        over.partition = (0..over.partition.len()).map(Expr::Column).collect();
+        let order = map_order(&order[over.partition.len()..], &mut carry);
+        let cut = it.cut.clone().map(|Cut { call, most }| Cut { call, most: carry(&most) });
+        let shown = Vec::from_iter(shown.iter().map(|it| column_for(&mut columns, it)));
+        let calls = (columns.len()..).take(over.calls.len()).map(Expr::Column);
+        let outputs = calls.chain(shown).collect();
+        it.input.select.columns = columns;
+        let input = it.rows_to_read(&mut self.names);
+        let input = self.select(input, env, None);
+        map(Operator::Over(Box::new(Partitions { input, over, order, cut })), None, outputs)
+    }
+
+    /// The columns that its step reads come first, as its join's key.
+    fn recursion(
+        &mut self,
+        Recursive { terms, working, distinct }: Recursive,
+        env: &[Var],
+    ) -> Operator {
+        let read = terms[1].mentions();
+        let mut places = Vec::from_iter(0..working.len());
+        places.sort_by_key(|at| !read.contains(&working[*at]));
+        let keyed = places.iter().map(|at| working[*at]).filter(|var| read.contains(var));
+        let inner = Vec::from_iter(env.iter().copied().chain(keyed));
+        let [first, step] = terms.map(|Select { block, columns }| Select {
+            block,
+            columns: places.iter().map(|at| columns[*at].clone()).collect(),
+        });
+        let (left, right) = (self.select(first, env, None), self.select(step, &inner, None));
+        let key = (0..inner.len() - env.len()).collect();
+        let join = Join { left, right, key, on: None, matching: Matching::Inner };
+        places.push(working.len());
+        let outputs =
+            (0..places.len()).map(|at| resolve(&Expr::Column(at), &places, &[])).collect();
+        map(Operator::Recursive(Box::new(Recursion { join, distinct })), None, outputs)
     }
 
     fn aggregate(&mut self, mut input: Select, aggregates: &[Aggregate], env: &[Var]) -> Operator {
@@ -389,6 +449,13 @@ impl Lowered {
 /// Drops the columns that nothing reads, where they do not decide which rows there are.
 fn prune(vars: &mut Vec<Var>, form: &mut Form, needed: &Vars) {
     let selects = match form {
+        Form::Over(it) => {
+            let mut rest = vars.split_off(it.over.calls.len());
+            let mut is_needed = rest.iter().map(|var| needed.contains(var));
+            it.input.select.columns.retain(|_| is_needed.next() == Some(true));
+            rest.retain(|var| needed.contains(var));
+            return vars.append(&mut rest);
+        }
         Form::Union(branches) => &mut branches[..],
         Form::Top(top) => std::slice::from_mut(&mut top.select),
         Form::Unnest { .. } => {

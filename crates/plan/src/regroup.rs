@@ -173,7 +173,7 @@ fn is_positive(count: Expr) -> Expr {
 
 /// The items that are kept, and the others with the conditions that read them. None if no item is
 /// kept, or one depends on the others.
-fn divide(block: &Block, is_kept: &[bool]) -> Option<(Block, Block)> {
+pub fn divide(block: &Block, is_kept: &[bool]) -> Option<(Block, Block)> {
     let (mut kept, mut is_kept) = (block.clone(), is_kept.iter());
     let items = kept.items.extract_if(.., |_| is_kept.next() == Some(&false)).collect();
     let mut others = Block { items, conditions: Vec::new() };

@@ -94,6 +94,15 @@ impl Renaming {
                 self.order(order);
             }
             Form::Top(top) => self.ranked(top),
+            Form::Over(it) => {
+                self.ranked(&mut it.input);
+                self.exprs(it.over.expressions_mut());
+                self.exprs(it.cut.iter_mut().map(|cut| &mut cut.most));
+            }
+            Form::Recursive(it) => {
+                it.terms.iter_mut().for_each(|term| self.select(term));
+                self.vars(&mut it.working);
+            }
         }
     }
 }

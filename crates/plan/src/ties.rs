@@ -98,7 +98,7 @@ fn identity(names: &mut Names, relation: &mut Relation) -> Vec<Expr> {
         Relation::Derived { vars, form } => (vars, form),
     };
     match form {
-        Form::Values(_) => columns_of(vars),
+        Form::Values(_) | Form::Recursive(_) => columns_of(vars),
         Form::Unnest { .. } => columns_of(&vars[vars.len() - 1..]),
         Form::Aggregate { input, .. } => columns_of(&vars[..input.columns.len()]),
         Form::First { groups, .. } => columns_of(&vars[..*groups]),
@@ -108,6 +108,7 @@ fn identity(names: &mut Names, relation: &mut Relation) -> Vec<Expr> {
         }
         // Its own order is complete, and its last columns are the keys of that.
         Form::Top(top) => columns_of(&vars[vars.len().saturating_sub(top.whole_order().len())..]),
+        Form::Over(it) => columns_of(&vars[vars.len() - it.input.whole_order().len()..]),
     }
 }
 

@@ -8,7 +8,8 @@
 
 use tributary_schema::AggregateFunction::{self, Max, Min};
 use tributary_schema::{
-    Aggregate, Catalog, Column, JoinKind, Matching, Ranking, Rel, SortKey, SubqueryKind, TableId,
+    Aggregate, Catalog, Column, JoinKind, Matching, Over, Ranking, Rel, SortKey, SubqueryKind,
+    TableId,
 };
 use tributary_value::{
     Comparison, Expr, Function, JsonOp, SqlError, SqlResult, SqlState, Type, Value,
@@ -18,6 +19,7 @@ use crate::equalities::name_rows_directly;
 use crate::exists::{add_test, drive_if_keyless};
 use crate::limits::{count_after, drop_limit_of_one_row, drop_limit_of_test, take_offset_of_count};
 use crate::logic::*;
+use crate::ranks::{Integers, beyond, count_ranks};
 use crate::regroup::determined;
 use crate::spread::spreads;
 use crate::stages::int;
@@ -33,8 +35,8 @@ pub fn translate(catalog: &Catalog, rel: &Rel, arguments: usize) -> SqlResult<Ra
     if relations(rel) > MOST_RELATIONS {
         return Err(too_complex("the query reads too many tables to cache"));
     }
-    let (outer, documents) = Default::default();
-    Translator { catalog, names: Names(arguments), outer, documents }.rel(rel)
+    let (outer, documents, integers) = Default::default();
+    Translator { catalog, names: Names(arguments), outer, documents, integers }.rel(rel)
 }
 
 /// A `min` or `max` may become a relation of its own.
@@ -55,6 +57,7 @@ struct Translator<'a> {
     outer: Vec<Vec<Expr>>,
     /// The tables' columns that are `jsonb`.
     documents: Vars,
+    integers: Integers,
 }
 
 impl Translator<'_> {
@@ -85,10 +88,11 @@ impl Translator<'_> {
             Rel::Subquery { kind, input, query } => return self.subquery(*kind, input, query),
             Rel::DistinctOn { input, on } => return self.distinct_on(input, on),
             Rel::Sort { input, by } => return self.sort(input, by),
-            Rel::Window { .. } => return Err(SqlError::unsupported("caching a window function")),
-            Rel::Recursive { .. } | Rel::Working { .. } => {
-                return Err(SqlError::unsupported("caching WITH RECURSIVE"));
+            Rel::Window { input, over } => return self.window(input, over),
+            Rel::Recursive { first, step, distinct } => {
+                return self.recursion([first, step], *distinct);
             }
+            Rel::Working { row } => return self.values(std::slice::from_ref(row), row.len()),
             Rel::Lock { .. } => unreachable!("no cache locks rows"),
             Rel::Limit { input, limit, offset } => {
                 let mut input = self.unlimited(input)?;
@@ -127,8 +131,10 @@ impl Translator<'_> {
             }
             bound
         };
-        let aggregates = all.iter().map(bind).collect();
-        let mut summary = summarise(&mut self.names, Select { block, columns: groups }, aggregates);
+        let aggregates: Vec<_> = all.iter().map(bind).collect();
+        let input = Select { block, columns: groups };
+        let mut summary = beyond(&mut self.names, &self.integers, &input, &aggregates)
+            .unwrap_or_else(|| summarise(&mut self.names, input, aggregates));
         // Some rules copy a subquery, which may itself hold copies.
         if summary.block.items.iter().map(|it| it.relation.leaves()).sum::<usize>()
             > 4 * MOST_RELATIONS
@@ -160,6 +166,42 @@ impl Translator<'_> {
         order.splice(0..0, is_ordered.then(|| ascending(0)));
         let union = self.derive(inputs[0].width() + order.len(), Form::Union(selects));
         Ok(ordered_by_tail(union, &order))
+    }
+
+    /// Its rows come in the window's order.
+    fn window(&mut self, input: &Rel, over: &Over) -> SqlResult<Ranked> {
+        let input = self.unlimited(input)?;
+        self.bind_all(
+            &Vec::from_iter(over.expressions().into_iter().cloned()),
+            &input.select.columns,
+        )?;
+        let over = over.map(|expr| self.place(expr, &input.select.columns));
+        let (ties, order) = (input.whole_order(), over.whole_order());
+        let mut input = Ranked { ranking: Ranking { order, ..Ranking::default() }, ties, ..input };
+        break_ties(&mut self.names, &mut input);
+        let (order, calls, width) =
+            (input.whole_order(), over.calls.len(), input.select.columns.len());
+        input.select.columns.extend(sorted_by(&order).cloned());
+        let form = Form::Over(Box::new(Partitioned { input, over, cut: None }));
+        let mut select = self.derive(calls + width + order.len(), form);
+        select.columns[..calls + width].rotate_left(calls);
+        Ok(ordered_by_tail(select, &order))
+    }
+
+    /// Its rows come level by level.
+    fn recursion(&mut self, [first, step]: [&Rel; 2], distinct: bool) -> SqlResult<Ranked> {
+        if !takes_each_row_alone(step, 0, distinct) {
+            let construct =
+                "caching WITH RECURSIVE whose step ranks, limits or unites the rows of a level";
+            let hint =
+                "Apply the window function, DISTINCT, LIMIT or UNION to the recursion's result.";
+            return Err(SqlError::unsupported(construct).with_hint(hint));
+        }
+        let (first, working) = (self.unlimited(first)?.select, self.names.fresh(first.width()));
+        let step = self.correlated(step, &columns_of(&working))?;
+        let (width, terms) = (working.len() + 1, [first, self.enclosed(step).select]);
+        let form = Form::Recursive(Box::new(Recursive { terms, working, distinct }));
+        Ok(by_last_column(self.derive(width, form)))
     }
 
     /// `rel` with any limit enclosed in a relation, so that conditions and joins can be added.
@@ -204,6 +246,8 @@ impl Translator<'_> {
             columns().filter(|it| test(it.1)).map(|it| it.0).collect()
         };
         self.documents.append(&mut those(|it| it.ty == Type::Jsonb));
+        let integers = columns().enumerate().filter(|(_, (_, it))| it.ty.is_integer());
+        self.integers.extend(integers.map(|(at, (var, it))| (var, ((id, at), it.ty))));
         let uniques = table.uniques.iter().filter(|it| self.catalog.is_validated(id, it));
         let base = Base {
             table: id,
@@ -247,6 +291,7 @@ impl Translator<'_> {
         // ORMs pad their conditions with the likes of `1 = 1`.
         let is_idle = |it: &Expr| !reads_any(it) && it.clone().fold() == Expr::TRUE;
         input.select.block.conditions.extend(conditions.into_iter().filter(|it| !is_idle(it)));
+        count_ranks(&mut self.names, &self.integers, &mut input.select.block);
         name_rows_directly(&mut input.select.block);
         drive_if_keyless(&mut self.names, &mut input.select.block);
         Ok(input)
@@ -439,6 +484,26 @@ impl Translator<'_> {
 }
 
 const ONE: Expr = Expr::Const(Value::Int(1));
+
+/// Whether a part of a recursion's step, so many `levels` deep in it, reads the level before, and gives for that just
+/// what it gives for each of its rows. A `distinct` recursion does not mind how often it is given a row.
+fn takes_each_row_alone(rel: &Rel, levels: usize, distinct: bool) -> bool {
+    let through = |input, deeper| takes_each_row_alone(input, levels + deeper, distinct);
+    match rel {
+        Rel::Working { row } => matches!(row[0], Expr::Outer { depth, .. } if depth == levels),
+        Rel::Filter { input, .. }
+        | Rel::Project { input, .. }
+        | Rel::Sort { input, .. }
+        | Rel::Subquery { input, .. } => through(input, 0),
+        Rel::Aggregate { input, groups, aggregates } => {
+            distinct && !groups.is_empty() && aggregates.is_empty() && through(input, 0)
+        }
+        Rel::Join { kind, left, right, lateral, .. } => {
+            through(left, 0) || *kind == JoinKind::Inner && through(right, usize::from(*lateral))
+        }
+        _ => false,
+    }
+}
 
 /// An offset into rows in no order. As a whole query it has no window and no copies, so the rows'
 /// bytes will do for an order, and a list among its arguments can still be taken apart.

@@ -112,3 +112,13 @@ WHERE u.name = $1;
 CREATE TABLE topics (id bigint PRIMARY KEY, board bigint, pinned boolean NOT NULL);
 CREATE TABLE remarks (topic bigint, id bigint, body text, PRIMARY KEY (topic, id));
 CREATE CACHE pinned_first AS SELECT r.id, r.body FROM remarks r JOIN topics t ON t.id = r.topic WHERE t.board = $1 ORDER BY t.pinned DESC, r.id DESC LIMIT 10 OFFSET $2;
+
+-- Window functions, recursions and ranks.
+CREATE TABLE replies (topic int, id int, parent int, points int, PRIMARY KEY (topic, id));
+CREATE TABLE players (id int PRIMARY KEY, league int, rating int);
+CREATE CACHE best_replies AS SELECT id FROM (SELECT id, rank() OVER (PARTITION BY parent ORDER BY points DESC) n FROM replies WHERE topic = $1) r WHERE n <= 3;
+CREATE CACHE best_of_each AS SELECT topic, id FROM (SELECT *, row_number() OVER (PARTITION BY topic ORDER BY points DESC) n FROM replies) r WHERE topic = ANY($1) AND n <= $2;
+CREATE CACHE standings AS SELECT id, rank() OVER (ORDER BY rating DESC) place FROM players WHERE league = $1 ORDER BY place, id LIMIT 20;
+CREATE CACHE reply_tree AS WITH RECURSIVE t AS (SELECT id FROM replies WHERE topic = $1 AND parent IS NULL UNION ALL SELECT r.id FROM t JOIN replies r ON r.topic = $1 AND r.parent = t.id) TABLE t;
+CREATE CACHE place_by_count AS SELECT 1 + count(*) FROM players WHERE rating > (SELECT rating FROM players WHERE id = $1);
+CREATE CACHE place_by_window AS SELECT n FROM (SELECT id, rank() OVER (ORDER BY rating DESC) n FROM players) r WHERE id = $1;

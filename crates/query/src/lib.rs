@@ -37,7 +37,7 @@ pub use ambient::{Environment, SessionState, clock};
 pub use copy::{CopyIn, CopyOut, Outlet};
 pub use deadline::{Deadline, Pause, Shield, timed_out};
 pub use engine::{Context, Engine, Outcome};
-pub use exec::{Analysis, aggregate};
+pub use exec::{Analysis, aggregate, endless_recursion, extend_partition};
 pub use locks::Locks;
 pub use plan::scans_a_table;
 pub use reach::{Reach, reach_of};

@@ -88,6 +88,25 @@ impl Default for WindowFrame {
     }
 }
 
+impl WindowCall {
+    /// Whether no later row of the partition can change its value.
+    pub fn only_looks_back(&self) -> bool {
+        use WindowFunction as F;
+        match self.function {
+            F::RowNumber | F::Rank | F::DenseRank => true,
+            F::PercentRank | F::CumeDist | F::Ntile | F::Lead => false,
+            F::Lag => self.arguments[1].as_const().and_then(|it| it.as_int()) >= Some(0),
+            F::FirstValue | F::LastValue | F::NthValue | F::Aggregate(_) => {
+                self.frame.unit == FrameUnit::Rows
+                    && matches!(
+                        self.frame.end,
+                        FrameEdge::Current | FrameEdge::Offset { is_preceding: true, .. }
+                    )
+            }
+        }
+    }
+}
+
 macro_rules! expressions {
     ($name:ident, $iter:ident $(, $mutable:tt)?) => {
         /// All of them. They are over a row of the input.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tributary_value::Expr;
 
-use crate::{Aggregate, SortKey, Source};
+use crate::{Aggregate, Over, SortKey, Source};
 
 /// A result is the ranked rows of `body`, each extended by `decorations` and mapped by `outputs`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -80,6 +80,41 @@ pub enum Operator {
     Either(Box<[Operator; 2]>),
     /// Only as a plan's body.
     Presuming(Box<Presumption>),
+    /// Each input row, followed by the values of some window functions.
+    Over(Box<Partitions>),
+    /// Each row of a recursion, followed by its level.
+    Recursive(Box<Recursion>),
+}
+
+/// The rows of `input` in partitions, each of which is sorted by `order`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Partitions {
+    pub input: Operator,
+    /// Its partition is the input's first columns.
+    pub over: Over,
+    /// It starts with the window's own, and goes on to break the ties.
+    pub order: Vec<SortKey>,
+    pub cut: Option<Cut>,
+}
+
+/// Rows may be left out of a partition once a row number or a rank passes `most`, since a filter
+/// further down drops them. No call's value depends on such a row.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cut {
+    /// Its position among the calls.
+    pub call: usize,
+    /// It reads no column.
+    pub most: Expr,
+}
+
+/// Level 0 has the rows of the join's left side. Each further level has the right rows that match
+/// those of the level before.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Recursion {
+    /// An inner join without a condition, whose key is the first columns. Its sides are equally wide.
+    pub join: Join,
+    /// Whether a row is kept only once, at the first level that has it.
+    pub distinct: bool,
 }
 
 /// Some of a plan's decorations stand for inner joins, as to the row that a foreign key names. Such
@@ -168,6 +203,8 @@ impl Operator {
             Operator::Union { inputs } => inputs[0].width(),
             Operator::Either(ways) => ways[0].width(),
             Operator::Presuming(it) => it.unchecked.width(),
+            Operator::Over(it) => it.input.width() + it.over.calls.len(),
+            Operator::Recursive(it) => it.join.left.width() + 1,
         }
     }
 
@@ -186,6 +223,11 @@ impl Operator {
             Operator::Union { inputs } => &inputs[..],
             Operator::Either(ways) => &ways[..],
             Operator::Presuming(it) => std::slice::from_ref(&it.unchecked),
+            Operator::Over(it) => std::slice::from_ref(&it.input),
+            Operator::Recursive(it) => {
+                it.join.right.find_probes(true, probes);
+                std::slice::from_ref(&it.join.left)
+            }
         };
         inputs.iter().for_each(|input| input.find_probes(is_repeated, probes));
     }

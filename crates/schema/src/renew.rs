@@ -134,6 +134,11 @@ fn visit_scans(operator: &mut Operator, visit: &mut impl FnMut(&mut Scan)) {
             visit_scans(&mut join.right, visit);
         }
         Operator::Union { inputs } => inputs.iter_mut().for_each(|input| visit_scans(input, visit)),
+        Operator::Over(it) => visit_scans(&mut it.input, visit),
+        Operator::Recursive(it) => {
+            visit_scans(&mut it.join.left, visit);
+            visit_scans(&mut it.join.right, visit);
+        }
         Operator::Either(ways) => ways.iter_mut().for_each(|way| visit_scans(way, visit)),
         Operator::Presuming(it) => {
             visit_scans(&mut it.unchecked, visit);

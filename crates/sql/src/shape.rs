@@ -10,7 +10,7 @@
 use std::collections::BTreeSet;
 use std::mem::discriminant;
 
-use tributary_schema::{Aggregate, Cache, Query, Rel, SortKey, as_now};
+use tributary_schema::{Aggregate, Cache, Over, Query, Rel, SortKey, as_now};
 use tributary_value::{Comparison, Expr, Value};
 
 use crate::bind::as_full_join;
@@ -129,6 +129,11 @@ impl Matcher {
             _ if let Some((cached, rel)) = as_full_join(cached).zip(as_full_join(rel)) => {
                 self.rel(cached, rel)?
             }
+            (Rel::Recursive { .. }, [first, step], [theirs, their_step]) => {
+                let mut row = self.rel(first.0, theirs.0)?;
+                require(self.over(&mut row, |matcher| matcher.rel(step.0, their_step.0))? == row)?;
+                require(row == identity(rel.width())).map(|()| row)?
+            }
             (Rel::Union { .. }, ..) => {
                 let mut rows = cached_inputs.iter().zip(&inputs).map(|(a, b)| self.rel(a.0, b.0));
                 let first = rows.next()??;
@@ -141,6 +146,9 @@ impl Matcher {
         let mut row = row;
         self.clause = clause_of(cached);
         self.over(&mut row, |matcher| matcher.own_expressions(cached, rel))?;
+        if let Rel::Window { input, over } = rel {
+            row.extend((input.width()..).take(over.calls.len()));
+        }
         let makes_columns =
             inputs.is_empty() || matches!(cached, Rel::Project { .. } | Rel::Aggregate { .. });
         Some(if makes_columns { identity(cached.width()) } else { row })
@@ -265,6 +273,11 @@ fn is_same_operator(cached: &Rel, rel: &Rel) -> bool {
             a.len() == b.len() && a.iter().zip(b).all(|(a, b)| is_same_aggregate(a, b))
         }
         (Rel::Sort { by: a, .. }, Rel::Sort { by: b, .. }) => is_same_order(a, b),
+        (Rel::Window { over: a, .. }, Rel::Window { over: b, .. }) => {
+            let [a, b] = [a, b].map(|over| Over::map(over, |_| Expr::NULL));
+            a == b
+        }
+        (Rel::Recursive { distinct: a, .. }, Rel::Recursive { distinct: b, .. }) => a == b,
         _ => discriminant(cached) == discriminant(rel),
     }
 }

@@ -16,6 +16,7 @@ mod cost;
 mod dice;
 mod expressions;
 mod extremes;
+mod forums;
 mod growth;
 mod nested;
 mod orms;

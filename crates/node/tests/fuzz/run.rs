@@ -30,7 +30,7 @@ pub const PLAN_FEATURES: [(&str, &str); 7] = [
     ("plans with a range", "by range"),
     ("plans with a tally", "totals of"),
     ("plans ranked by a tally", "with totals of"),
-    ("plans with cells", "Shared cells"),
+    ("plans with decorations", "Looked up for"),
     ("plans with first rows in cells", "the first row of each key"),
     ("plans that presume a join", "joins them for itself"),
 ];

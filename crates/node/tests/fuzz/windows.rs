@@ -60,6 +60,15 @@ fn windows_and_recursions_agree_with_postgres() {
 }
 
 #[test]
+fn cached_windows_and_recursions_agree_with_postgres() {
+    let (queries, _) = include_str!("windows.sql").split_once("-- Errors\n").unwrap();
+    // No cache takes a step that numbers its whole level.
+    let queries = queries.lines().filter(|it| !it.starts_with("WITH RECURSIVE t(id, rn)"));
+    let queries = Vec::from_iter(queries.map(String::from));
+    compare_through(COMMENTS, &queries, &WRITES.map(String::from), true);
+}
+
+#[test]
 fn cached_statistics_agree_with_postgres() {
     let lists = [
         "stddev(v), stddev_pop(n), variance(n), var_pop(id::bigint), var_samp(DISTINCT v), round(stddev(f)::numeric, 9)",

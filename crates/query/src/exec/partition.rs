@@ -17,7 +17,7 @@ use tributary_value::{Expr, Interval, Row, SqlError, SqlResult, SqlState, Value,
 use super::aggregate::State;
 
 /// Appends the value of each call to the `rows` of one partition, which are in the window's order.
-pub(super) fn extend_partition(
+pub fn extend_partition(
     over: &Over,
     rows: &mut [Row],
     eval: &dyn Fn(&Expr, &[Value]) -> SqlResult<Value>,

@@ -25,7 +25,7 @@ struct Recursing<'a, 'e> {
 }
 
 /// The error of a recursion that still finds rows after so many `rounds`.
-fn endless_recursion(rounds: usize) -> SqlError {
+pub fn endless_recursion(rounds: usize) -> SqlError {
     let message = format!("WITH RECURSIVE did not end within {rounds} levels");
     SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).with_hint(
         "The rows may form a cycle. Bound the depth, or skip rows that are already on the path.",

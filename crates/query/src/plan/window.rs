@@ -2,7 +2,7 @@
 //!
 //! Invariant: only what keeps or drops whole partitions is passed below a window.
 
-use tributary_schema::{FrameEdge, FrameUnit, Over, Rel, WindowCall, WindowFunction};
+use tributary_schema::{Over, Rel, WindowCall, WindowFunction};
 use tributary_value::{Expr, SqlResult};
 
 use super::{Demand, Plan, PlanNode, Planner};
@@ -36,27 +36,10 @@ impl Planner<'_> {
             false => self.sort(rel, input, &order, below)?,
         };
         let is_eager = order.is_empty()
-            && over.calls.iter().all(only_looks_back)
+            && over.calls.iter().all(WindowCall::only_looks_back)
             && !rel.is_volatile()
             && input.any(&|it| matches!(it, Rel::Recursive { .. }));
         let plan = sorted.under(rel, |input| PlanNode::Window { input, over, is_eager });
         Ok(self.filtered(plan.unordered(), held))
-    }
-}
-
-/// Whether no later row of the partition can change its value.
-fn only_looks_back(WindowCall { function, arguments, frame }: &WindowCall) -> bool {
-    use WindowFunction as F;
-    match function {
-        F::RowNumber | F::Rank | F::DenseRank => true,
-        F::PercentRank | F::CumeDist | F::Ntile | F::Lead => false,
-        F::Lag => arguments[1].as_const().and_then(|it| it.as_int()) >= Some(0),
-        F::FirstValue | F::LastValue | F::NthValue | F::Aggregate(_) => {
-            frame.unit == FrameUnit::Rows
-                && matches!(
-                    frame.end,
-                    FrameEdge::Current | FrameEdge::Offset { is_preceding: true, .. }
-                )
-        }
     }
 }

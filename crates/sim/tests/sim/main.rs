@@ -23,6 +23,7 @@ mod excerpts;
 mod failovers;
 mod flags;
 mod foreign_keys;
+mod forums;
 mod forward;
 mod grounds;
 mod growth;

@@ -12,6 +12,7 @@ use super::types::{Typed, check_order};
 use super::{Binder, check_list, expr_size};
 use crate::ast::{Node, each, pg, required};
 use crate::error::{At, bail, error, unsupported};
+use crate::needs::Feature;
 
 // The parser's bits for a frame. Each for its end is twice that for its start.
 pub(super) const HAS_FRAME: i32 = 0x1;
@@ -186,6 +187,7 @@ impl Binder<'_> {
         (key.expr, *ty) = (self.coerce(Typed::new(key.expr.clone(), *ty), wide)?, wide);
         let (amount, mut moved_key) = (self.coerce(amount, step)?, None);
         if !wide.is_integer() {
+            self.note(|notes| notes.add(Feature::Unsurveyed));
             let name = if is_preceding == key.direction.descending { "+" } else { "-" };
             let operands = vec![self.repeat(&key.expr)?, self.repeat(&amount)?];
             moved_key =

@@ -15,6 +15,7 @@ use super::types::Typed;
 use super::{Binder, check_depth, check_list};
 use crate::ast::pg;
 use crate::error::{bail, refuse};
+use crate::needs::Feature;
 
 /// The function of that name, if it can only be called with `OVER`.
 pub(super) fn window_function(name: &str) -> Option<F> {
@@ -103,6 +104,12 @@ impl Binder<'_> {
             );
         };
         refuse(&[(call.agg_filter.is_some(), "FILTER on a window function that is no aggregate")])?;
+        if let [value, _, default] = given[..] {
+            let is_mixed = value != default && default != Type::Unknown;
+            self.note(|notes| notes.add_if(is_mixed, Feature::MixedDefault));
+        }
+        // PostgreSQL cannot tell the type of a bare literal there.
+        self.note(|notes| notes.add_if(given.first() == Some(&Type::Unknown), Feature::LooseTypes));
         let arguments = args.into_iter().zip(taken).map(|(arg, ty)| self.coerce(arg, ty));
         let mut arguments = arguments.collect::<SqlResult<Vec<_>>>()?;
         if matches!(function, F::Lag | F::Lead) {

@@ -35,6 +35,7 @@ features! {
     Extract, 14..=LAST, "extract";
     FloatLimits, 14..=LAST, "a quotient, a power or exp of floats that may be infinite";
     MixedArray, 14..=LAST, "an array function with elements of two types";
+    MixedDefault, 14..=LAST, "lag or lead with a default of another type";
     ClassEscape, 14..=LAST, "a regular expression that may have an escape or [:word:] in brackets";
     NegativePart, 14..=LAST, "split_part with a position that may be negative";
     KeywordLabel, 14..=LAST, "a keyword as a column's label without AS";

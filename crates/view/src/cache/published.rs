@@ -183,6 +183,8 @@ fn first_scan(operator: &Operator) -> Option<&Scan> {
         Operator::Values { .. } | Operator::Unnest { .. } | Operator::Numbered { .. } => None,
         Operator::Join(join) => first_scan(&join.left).or_else(|| first_scan(&join.right)),
         Operator::Union { inputs } => inputs.iter().find_map(first_scan),
+        Operator::Over(it) => first_scan(&it.input),
+        Operator::Recursive(it) => first_scan(&it.join.left).or_else(|| first_scan(&it.join.right)),
         Operator::Either(ways) => first_scan(&ways[0]),
         Operator::Presuming(it) => first_scan(&it.unchecked),
         Operator::Map { input, .. }

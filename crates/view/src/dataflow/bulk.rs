@@ -39,6 +39,8 @@ impl Bulk {
             State::Join(join) => join.weigh(self),
             State::Groups(groups) => groups.weigh(self),
             State::Top(top) => top.weigh(self),
+            State::Over(partitions) => partitions.weigh(self),
+            State::Recursive(levels) => levels.weigh(self),
             State::Union(states) => {
                 self.bytes += size_of_val(&**states);
                 states.iter().for_each(|state| self.add_state(state));

@@ -26,7 +26,7 @@ use super::{Cutoff, Env, Opened, Sorted, Sources, State, Stepping, beneath_maps,
 /// More right rows than this are not kept for one key, if they can simply be read again.
 const MOST_RIGHT_ROWS: usize = if cfg!(test) { 2 } else { 32 };
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct JoinState {
     left: State,
     /// By key. None is without left rows.
@@ -256,6 +256,17 @@ pub async fn open(
     sources: &impl Sources,
 ) -> SqlResult<Vec<Opened>> {
     let lefts = super::open(&join.left, envs, cutoff, sources).await?;
+    open_with(join, lefts, envs, cutoff, sources).await
+}
+
+/// For left sides that have been opened already.
+pub async fn open_with(
+    join: &Join,
+    lefts: Vec<Opened>,
+    envs: &[Env],
+    cutoff: &mut Cutoff,
+    sources: &impl Sources,
+) -> SqlResult<Vec<Opened>> {
     let mut grouped = Vec::with_capacity(lefts.len());
     let mut inner = Vec::new();
     for (left, env) in lefts.into_iter().zip(envs) {
@@ -301,9 +312,15 @@ impl JoinState {
         bulk.add_tree::<(KeyHash, Blob, i32)>(bulk.scans - scans);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.groups.is_empty()
+    }
+
+    /// The delta to its left rows may be `given`, in place of stepping that side.
     pub async fn step(
         &mut self,
         join: &Join,
+        given: Option<Rows>,
         env: &[Value],
         cutoff: &mut Cutoff,
         stepping: &mut Stepping<'_, impl Sources>,
@@ -324,7 +341,10 @@ impl JoinState {
             }
             self.reindex(&key, &stepping.reroutes[mark..]);
         }
-        let mut delta = super::step(&join.left, &mut self.left, env, cutoff, stepping).await?;
+        let mut delta = match given {
+            Some(delta) => delta,
+            None => super::step(&join.left, &mut self.left, env, cutoff, stepping).await?,
+        };
         consolidate(&mut delta);
         if !delta.is_empty() {
             self.apply_left(&mut pairing, delta, env, cutoff, stepping, &mut out).await?;
@@ -424,6 +444,10 @@ impl JoinState {
 
     pub fn keys(&self, join: &Join, env: &[Value], visit: &mut impl FnMut(KeyHash)) {
         super::keys(&join.left, &self.left, env, visit);
+        self.right_keys(join, env, visit);
+    }
+
+    pub fn right_keys(&self, join: &Join, env: &[Value], visit: &mut impl FnMut(KeyHash)) {
         self.groups.iter().for_each(|group| group.keys(join, env, visit));
     }
 }

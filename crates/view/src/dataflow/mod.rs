@@ -10,7 +10,8 @@
 //! - **keys**: which source keys those are. A step also says which it has begun or ceased to read.
 //!
 //! A step costs in proportion to its changes and to the deltas that they cause, not to the state.
-//! The exceptions are a window that must be read again, and the aggregates that keep whole inputs.
+//! The exceptions are a window that must be read again, the aggregates that keep whole inputs, and
+//! window functions that need a whole partition.
 //!
 //! Invariant: all that [`Sources`] answer during one open or step is exact at one epoch, the one
 //! that the instance is being brought to. State of different epochs is therefore never combined,
@@ -28,6 +29,8 @@ mod float_sum;
 mod join;
 mod leaders;
 mod map;
+mod over;
+mod recursion;
 mod rows;
 pub mod scan;
 pub mod shared;
@@ -54,6 +57,8 @@ pub use self::computed::is_computed;
 pub use self::decorations::first_entry;
 pub use self::join::more_than_one_row;
 pub use self::map::elements;
+pub use self::over::extended;
+pub use self::recursion::check_level;
 use self::rows::Rows;
 pub use self::rows::evaluate;
 pub use self::scan::key_of;
@@ -141,6 +146,8 @@ enum State {
     Union(Vec<State>),
     /// Of a join's whole right side.
     Shared(Box<Share>),
+    Over(Box<over::Partitioned>),
+    Recursive(Box<recursion::Levels>),
 }
 
 /// A new instance.
@@ -184,6 +191,8 @@ fn open<'a>(
         }
         Operator::Top { input, ranking } => top::open(input, ranking, envs, sources).boxed(),
         Operator::Union { inputs } => open_union(inputs, envs, cutoff, sources).boxed(),
+        Operator::Over(plan) => over::open(plan, envs, cutoff, sources).boxed(),
+        Operator::Recursive(plan) => recursion::open(plan, envs, cutoff, sources).boxed(),
         Operator::Either(_) | Operator::Presuming(_) => unreachable!("its ranking has chosen"),
     }
 }
@@ -232,7 +241,7 @@ fn step<'a>(
                 Ok(delta)
             }
             (Operator::Join(join), State::Join(state)) => {
-                state.step(join, env, cutoff, stepping).await
+                state.step(join, None, env, cutoff, stepping).await
             }
             (
                 Operator::Aggregate { input, .. } | Operator::First { input, .. },
@@ -240,6 +249,10 @@ fn step<'a>(
             ) => groups.step(operator, input, env, stepping).await,
             (Operator::Top { input, ranking }, State::Top(top)) => {
                 top::step(top, input, ranking, env, stepping).await
+            }
+            (Operator::Over(plan), State::Over(it)) => it.step(plan, env, stepping).await,
+            (Operator::Recursive(plan), State::Recursive(it)) => {
+                it.step(plan, env, stepping).boxed().await
             }
             (Operator::Union { inputs }, State::Union(states)) => {
                 let mut delta = Rows::new();
@@ -274,6 +287,8 @@ fn keys(operator: &Operator, state: &State, env: &[Value], visit: &mut impl FnMu
             keys(input, &groups.input, env, visit);
         }
         (Operator::Top { input, .. }, State::Top(top)) => top.keys(input, env, visit),
+        (Operator::Over(plan), State::Over(it)) => keys(&plan.input, &it.input, env, visit),
+        (Operator::Recursive(plan), State::Recursive(it)) => it.keys(plan, env, visit),
         (Operator::Union { inputs }, State::Union(states)) => {
             inputs.iter().zip(states).for_each(|(input, state)| keys(input, state, env, visit));
         }

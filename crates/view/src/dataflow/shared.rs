@@ -119,6 +119,14 @@ fn find_exprs<'a>(operator: &'a Operator, all: &mut Vec<&'a Expr>) {
             find_exprs(input, all);
         }
         Operator::Union { inputs } => inputs.iter().for_each(|input| find_exprs(input, all)),
+        Operator::Over(it) => {
+            all.extend(it.over.expressions().into_iter().chain(of_order(&it.order)));
+            all.extend(it.cut.iter().map(|cut| &cut.most));
+            find_exprs(&it.input, all);
+        }
+        Operator::Recursive(it) => {
+            [&it.join.left, &it.join.right].into_iter().for_each(|side| find_exprs(side, all));
+        }
         Operator::Either(ways) => ways.iter().for_each(|way| find_exprs(way, all)),
         Operator::Presuming(_) => unreachable!("it is only ever a plan's body"),
     }

@@ -3,7 +3,7 @@
 //! Picking a column, or carrying one through a join, makes no step. The column is only noted as lying behind an
 //! index, and is gathered where a step first needs it.
 //!
-//! Invariant: what was gathered within one way of a ranking is not used outside it, since that way may not have run.
+//! Invariant: what was gathered within one way of a ranking, or a recursion's step, is not used outside it, since that may not have run.
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -236,6 +236,8 @@ impl Compiler {
             }
             Operator::Top { input, ranking } => self.top(input, ranking, instances),
             Operator::Union { inputs } => self.union(inputs, instances),
+            Operator::Over(plan) => self.over(plan, instances),
+            Operator::Recursive(plan) => self.recursion(plan, instances),
             Operator::Either(_) | Operator::Presuming(_) => unreachable!("its ranking has chosen"),
         }
     }
@@ -439,6 +441,48 @@ impl Compiler {
         let aggregate = Aggregate { instances, order, aggregates, inputs, owners, columns };
         self.steps.push(Step::Aggregate(Box::new(aggregate)));
         rows
+    }
+
+    fn over<'p>(&mut self, plan: &'p schema::Partitions, instances: &Instances) -> Rows<'p> {
+        let rows = Rows { window: None, ..self.operator(&plan.input, instances) };
+        let order = self.order(&rows, (plan.over.partition.len(), &plan.order), instances);
+        let read = plan.over.expressions().into_iter().chain(plan.cut.iter().map(|it| &it.most));
+        let inputs = self.inputs(read, rows.scope(instances));
+        let (kept, columns) = (self.register(), self.registers(plan.over.calls.len()));
+        let values = all_made(&columns);
+        let over = Over { plan: plan.clone(), order, inputs, kept, columns };
+        self.steps.push(Step::Over(Box::new(over)));
+        let mut rows = self.select(rows, kept);
+        rows.columns.extend(values);
+        rows
+    }
+
+    fn recursion<'p>(&mut self, plan: &'p schema::Recursion, outer: &Instances) -> Rows<'p> {
+        let (schema::Recursion { join, distinct }, width) = (plan, plan.join.left.width());
+        let groups = if *distinct { width } else { 0 };
+        let (depth, working) = (self.register(), self.registers(1 + join.key.len()));
+        let (owners, columns) = (self.register(), self.registers(width + 1));
+        let rows = Rows { window: None, ..self.operator(&join.left, outer) };
+        let first = self.order(&rows, (groups, &[]), outer);
+        // This keeps a place for the first level, which has to say where the step ends.
+        self.steps.push(Step::Decorate(Vec::new()));
+        let (start, gathered) = (self.steps.len(), self.gathered.clone());
+        let env = [all_behind(&outer.env, working[0]), all_made(&working[1..])].concat();
+        let rows = self.operator(&join.right, &Instances { all: working[0], env, groups: None });
+        let of_rows = self.make(&Lazy::Made(working[0]).behind(rows.owners));
+        let rows = Rows { owners: of_rows, columns: rows.columns, window: None };
+        let next = self.order(&rows, (groups, &[]), outer);
+        let (end, distinct) = (self.steps.len() + 1, *distinct);
+        let level = |is_first, found| {
+            let (working, columns) = (working.clone(), columns.clone());
+            let it =
+                Level { is_first, found, distinct, start, end, depth, working, owners, columns };
+            Step::Level(Box::new(it))
+        };
+        self.steps[start - 1] = level(true, first);
+        self.steps.push(level(false, next));
+        self.gathered = gathered;
+        Rows::new(owners, &columns)
     }
 
     fn top<'p>(&mut self, input: &'p Operator, ranking: &Ranking, outer: &Instances) -> Rows<'p> {

@@ -1,4 +1,4 @@
-//! Aggregates and `DISTINCT ON`: the rows are sorted, and taken one group at a time.
+//! Aggregates, window functions and `DISTINCT ON`: the rows are sorted, and taken one group at a time.
 //!
 //! Invariant: a circuit's own [`Accumulator`]s finish every aggregate, so both round and spell it alike.
 
@@ -7,8 +7,8 @@ use tributary_value::{Scope, SqlResult, Value, meter, row};
 
 use super::machine::{Decoded, Machine, Stored, count_rows, keep};
 use super::rank::Ranked;
-use super::steps::{Aggregate, First, Inputs, Register};
-use crate::dataflow::Accumulator;
+use super::steps::{Aggregate, First, Inputs, Over, Register};
+use crate::dataflow::{Accumulator, extended};
 
 impl Machine {
     pub(super) fn first(&mut self, First { order, kept }: &First) -> SqlResult<()> {
@@ -18,6 +18,30 @@ impl Machine {
         let groups = ranked.chunk_by(|a, b| a.is_in_group_of(b, keys));
         registers[*kept].clear();
         registers[*kept].extend(groups.map(|group| group[0].row));
+        Ok(())
+    }
+
+    pub(super) fn over(&mut self, step: &Over) -> SqlResult<()> {
+        self.list(&step.order)?;
+        self.sort(&step.order, usize::MAX);
+        let Self { haul, registers, decoded, ranked, keys, .. } = self;
+        let (bytes, width) = (&mut haul.found.bytes, step.order.columns.len());
+        registers.clear(step.kept, &step.columns);
+        for rows in ranked.chunk_by(|a, b| a.is_in_group_of(b, keys)) {
+            let stored = Stored { registers, bytes };
+            decoded.load(stored, &step.inputs, rows[0].row as usize)?;
+            let env = decoded.env.clone();
+            let sorted = rows.iter().map(|it| {
+                decoded.load(stored, &step.inputs, it.row as usize)?;
+                Ok(decoded.row.iter().take(width).cloned().collect())
+            });
+            for (values, it) in extended(&step.plan, sorted, &env)?.iter().zip(rows) {
+                registers[step.kept].push(it.row);
+                for (column, value) in step.columns.iter().rev().zip(values.iter().rev()) {
+                    registers[*column].push(keep(bytes, value)?);
+                }
+            }
+        }
         Ok(())
     }
 

@@ -11,7 +11,8 @@
 //!  Plan ──compile──> steps ──Machine──> read: scans and decorations, from what is lent, or else looked up
 //!                                       rows: expressions, filters and joins
 //!                                       rank: rankings, whose windows widen until they have enough
-//!                                       groups: aggregates
+//!                                       groups: aggregates and window functions
+//!                                       levels: recursions
 //! ```
 //!
 //! A program waits only for the source keys that cannot be [lent](Sources::lend). Those of one step are looked up
@@ -21,6 +22,7 @@
 
 mod compile;
 mod groups;
+mod levels;
 mod machine;
 mod rank;
 mod read;
@@ -85,7 +87,7 @@ impl Program {
 impl Machine {
     async fn run(&mut self, body: &Body, args: &[Value], sources: &impl Sources) -> SqlResult<()> {
         self.start(body, args);
-        let mut next = 0;
+        let (mut next, mut seen) = (0, levels::Seen::default());
         while let Some(step) = body.steps.get(next) {
             next += 1;
             match step {
@@ -118,6 +120,8 @@ impl Machine {
                 Step::Union(it) => self.union(it)?,
                 Step::First(it) => self.first(it)?,
                 Step::Aggregate(it) => self.aggregate(it)?,
+                Step::Over(it) => self.over(it)?,
+                Step::Level(it) => next = self.level(it, &mut seen)?,
             }
         }
         Ok(())

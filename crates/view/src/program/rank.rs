@@ -28,8 +28,11 @@ pub(super) struct Ranked {
 impl Ranked {
     /// Values that SQL calls equal, such as 1.0 and 1.00, may differ in their bytes but not in their keys.
     pub fn is_in_group_of(&self, other: &Self, keys: &[u8]) -> bool {
-        let group = |it: &Self| &keys[it.edges[0] as usize..it.edges[1] as usize];
-        self.owner == other.owner && group(self) == group(other)
+        self.owner == other.owner && self.group(keys) == other.group(keys)
+    }
+
+    pub fn group<'a>(&self, keys: &'a [u8]) -> &'a [u8] {
+        &keys[self.edges[0] as usize..self.edges[1] as usize]
     }
 
     #[inline]

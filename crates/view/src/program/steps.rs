@@ -3,7 +3,7 @@
 //! An operator runs for several *instances* at once, one for each of its environments. Each of its rows has an
 //! *owner*, which is the position of its instance. So the length of that index is the number of rows.
 //!
-//! Invariant: one step writes each register, before any reads it. The registers of one operator's rows have one length.
+//! Invariant: one step writes each register, before any reads it, but for a recursion's two. The registers of one operator's rows have one length.
 
 use tributary_schema::{self as schema, Matching, Operator, Ranking};
 use tributary_value::{Direction, Expr};
@@ -41,6 +41,8 @@ pub enum Step {
     Union(Box<Union>),
     First(Box<First>),
     Aggregate(Box<Aggregate>),
+    Over(Box<Over>),
+    Level(Box<Level>),
 }
 
 /// What some expressions read that has to be decoded first. Each has its position in the row or the environment.
@@ -184,6 +186,34 @@ pub struct Aggregate {
     pub aggregates: Vec<(schema::Aggregate, Inputs)>,
     /// What they read of an instance's environment.
     pub inputs: Inputs,
+    pub owners: Register,
+    pub columns: Vec<Register>,
+}
+
+/// Window functions.
+pub struct Over {
+    pub plan: schema::Partitions,
+    pub order: Order,
+    pub inputs: Inputs,
+    /// The rows that are not cut off, and each call's values for those.
+    pub kept: Register,
+    pub columns: Vec<Register>,
+}
+
+/// Takes the rows that a recursion has found as its next level. One follows its first term, and another its step.
+pub struct Level {
+    pub is_first: bool,
+    /// If it is distinct, all their columns name their group.
+    pub found: Order,
+    pub distinct: bool,
+    /// The step's first step, and the one that follows the recursion.
+    pub start: usize,
+    pub end: usize,
+    /// It has a row for each level so far.
+    pub depth: Register,
+    /// The newest level's owners, and then the columns that the step reads. Each row is an instance of the step.
+    pub working: Vec<Register>,
+    /// Of all the levels.
     pub owners: Register,
     pub columns: Vec<Register>,
 }

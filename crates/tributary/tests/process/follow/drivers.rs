@@ -102,7 +102,7 @@ async fn the_reason_for_relaying_is_the_true_one() {
         ("SELECT id FROM auth.logins WHERE id = $1", "outside the schema public"),
         ("SELECT id FROM people WHERE email = $1", "email is of type citext"),
         ("SELECT email::json FROM people WHERE id = $1", "email is of type citext"),
-        ("SELECT rank() OVER (ORDER BY id) FROM people WHERE id > $1", "window"),
+        ("SELECT stddev(id) FROM people WHERE id > $1 GROUP BY id", "never compared"),
     ] {
         pair.expect_relayed(&client, &sql.replace("$1", "'1'"), "", reason).await;
         let mut raw = Raw::start(pair.cluster.port(0), "app");

@@ -267,6 +267,13 @@ async fn what_cannot_be_exact_goes_upstream() {
         ("SELECT upper(CASE WHEN code ~ 'a' THEN 'é' END) FROM t WHERE id = 1", "case"),
         ("SELECT lower(name) FROM t WHERE id = 2", "case"),
         ("SELECT id FROM t WHERE name ILIKE 'é'", "case"),
+        ("SELECT rank() OVER (ORDER BY name) FROM t WHERE id = 1", "collation"),
+        ("SELECT lag(net) OVER (ORDER BY id) FROM t WHERE id = 1", "cidr"),
+        (
+            "WITH RECURSIVE r AS (SELECT 1 AS n, 'a' AS a UNION ALL
+             SELECT n + 1, name FROM r JOIN t ON id = n WHERE a < 'b') SELECT max(n) FROM r",
+            "collation",
+        ),
         ("SELECT array_agg(s ORDER BY id) FROM t", "enum"),
         ("SELECT net::text FROM t WHERE id = 1", "cidr"),
         ("SELECT json_agg(net) FROM t WHERE id = 1", "cidr"),
@@ -288,6 +295,9 @@ async fn what_cannot_be_exact_goes_upstream() {
         "SELECT jsonb_object_agg(name, s) FROM t",
         "SELECT id FROM t ORDER BY s",
         "SELECT id, s, count(*) OVER () FROM t ORDER BY id LIMIT 2",
+        "SELECT id, lag(name) OVER w, rank() OVER w FROM t WINDOW w AS (ORDER BY code) ORDER BY id",
+        "WITH RECURSIVE r AS (SELECT id, name FROM t WHERE id = 1 UNION
+         SELECT t.id, t.name FROM r JOIN t ON t.id = r.id % 2 + 1) SELECT * FROM r ORDER BY id",
         "SELECT id FROM t WHERE name = 'É'",
         "SELECT id FROM t WHERE name LIKE 'B%'",
     ];

@@ -27,7 +27,7 @@ async fn a_watch_of_a_cache_that_is_out_of_use_is_refused_as_such() {
     let pair = Pair::start(1).await;
     let client = pair.through(0, "app").await;
     run(&client, "CREATE TABLE t (id int PRIMARY KEY, n int)").await;
-    run(&client, "CREATE CACHE c AS SELECT rank() OVER (ORDER BY id) FROM t WHERE n = $1").await;
+    run(&client, "CREATE CACHE c AS SELECT stddev(id) FROM t WHERE n = $1").await;
     assert_eq!(answer(&client, "WATCH CACHE c (1)").await, "0A000");
     assert_eq!(answer(&client, "WATCH CACHE missing (1)").await, "42704");
 }

@@ -124,7 +124,7 @@ async fn a_prepared_statement_keeps_the_value_that_its_label_had() {
     run(&client, &format!("{setup}; CREATE CACHE c AS {native}")).await;
     let swap = [("pro", "x"), ("free", "pro"), ("x", "free")]
         .map(|(from, to)| format!("ALTER TYPE plan RENAME VALUE '{from}' TO '{to}';"));
-    for sql in [native, "SELECT id, rank() OVER () FROM t WHERE v = 'pro'"] {
+    for sql in [native, "SELECT id, stddev(id) OVER () FROM t WHERE v = 'pro'"] {
         pair.agree(&client, sql).await;
         let prepared = client.prepare(sql).await.unwrap();
         run(&client, &swap.concat()).await;

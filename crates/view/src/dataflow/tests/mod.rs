@@ -54,6 +54,12 @@ fn a_changed_row_costs_the_same_in_any_amount_of_state() {
         "SELECT count(*) FROM l LEFT JOIN r ON r.v % 7 <> l.v WHERE l.k = 1 AND l.id <= 2",
         "SELECT sum(DISTINCT r.v), avg(DISTINCT r.v) FROM l JOIN r ON r.id = l.r WHERE l.k = 1",
         "SELECT bool_and(r.v > l.v) FROM l JOIN r ON r.id = l.r WHERE l.k = 1",
+        "SELECT id FROM (SELECT r.id, rank() OVER (ORDER BY r.v DESC) n FROM l JOIN r ON r.id = l.r
+         WHERE l.k = 1) s WHERE n <= 3",
+        "WITH RECURSIVE t AS (SELECT id, 0 v, 0 depth FROM l WHERE k = 1 UNION ALL
+         SELECT r.id, r.v, depth + 1 FROM t JOIN r ON r.id = t.id WHERE depth < 3) SELECT sum(v) FROM t",
+        "WITH RECURSIVE t AS (SELECT id FROM l WHERE k = 1 UNION SELECT v FROM t JOIN r USING (id))
+         SELECT count(*) FROM t",
     ] {
         let [few, many] = [100, 10_000].map(|rows| cost_of_a_change(tables, query, rows));
         assert!(many <= 2 * few, "{few} steps, but {many} with more state: {query}");
@@ -83,6 +89,9 @@ fn a_live_circuit_takes_no_more_memory_than_it_is_charged() {
          GROUP BY r.v ORDER BY 2 LIMIT 5",
         "SELECT max((SELECT count(DISTINCT r.v + s.v) FROM r JOIN r s ON s.id = r.v WHERE r.id = l.r))
          FROM l WHERE l.k = 1",
+        "SELECT max(n) FROM (SELECT rank() OVER (PARTITION BY v / 3 ORDER BY id) n FROM r) s",
+        "WITH RECURSIVE t AS (SELECT id FROM l WHERE k = 1 UNION SELECT v + 1 FROM t JOIN r USING (id))
+         SELECT count(*) FROM t",
     ] {
         let (cache, circuit, page, [model, _]) = before_two_changes(tables, query, 2000);
         let resting = Resting::new(circuit);
@@ -272,7 +281,15 @@ pub fn write(catalog: &Catalog, tables: &mut MemoryTables, rng: &mut StdRng) {
         value => value.to_string(),
     });
     let z = ["1", "2.50", "0.125", "NULL"][rng.random_range(0..4)];
-    let sql = match rng.random_range(0..20) {
+    let sql = match rng.random_range(0..24) {
+        20 => format!("DELETE FROM d WHERE id = {sub}"),
+        21.. => {
+            let [s, wide, wider] = [16, 32, 64].map(|bits| near_a_power_of_two(bits, rng));
+            format!(
+                "INSERT INTO d VALUES ({sub} + {id}, {x}, {s}, {wide}, {wider})
+                 ON CONFLICT (id) DO UPDATE SET x = {wide}, y = {wider}"
+            )
+        }
         0..3 => format!(
             "INSERT INTO a VALUES ({sub}, {x}, {y}, {z}) ON CONFLICT (id) DO UPDATE SET x = {x}, z = {z}"
         ),
@@ -291,4 +308,15 @@ pub fn write(catalog: &Catalog, tables: &mut MemoryTables, rng: &mut StdRng) {
         unreachable!("these are all writes");
     };
     tables.write(catalog, &mutation, &[]).unwrap();
+}
+
+/// An integer of so many bits, or null.
+fn near_a_power_of_two(bits: u32, rng: &mut StdRng) -> String {
+    let powers = [0, 0, 7, 7, 14, 22, 30, 31, 41, 52, 62];
+    let power = 1i64 << powers[rng.random_range(0..powers.partition_point(|it| it + 1 < bits))];
+    match rng.random_range(0..6) {
+        0 => "NULL".into(),
+        1 => (rng.random_range(-1..2) - power).to_string(),
+        _ => (rng.random_range(-1..2) + power).to_string(),
+    }
 }

@@ -3,6 +3,7 @@
 CREATE TABLE a (id int PRIMARY KEY, x int, y int, z numeric);
 CREATE TABLE b (a int, id int, x int, y bigint, PRIMARY KEY (a, id));
 CREATE TABLE c (p int, q int, x int, PRIMARY KEY (p, q));
+CREATE TABLE d (id int PRIMARY KEY, k int, s smallint, x int, y bigint);
 
 -- Filters and projections
 SELECT x + y, z FROM a WHERE id = $1;
@@ -157,3 +158,55 @@ SELECT b.a, b.id, b.y FROM b JOIN a ON a.id = b.a WHERE a.y = $1 ORDER BY a.x DE
 SELECT b.a, b.id FROM b JOIN a ON a.id = b.a ORDER BY b.y, a.x, b.id, b.a LIMIT 1 OFFSET $1;
 SELECT b.id, b.x FROM b JOIN a ON a.id = b.a WHERE b.a = $1 AND b.x > a.y ORDER BY a.x, b.x DESC, b.id LIMIT 2;
 SELECT b.a, b.id FROM b LEFT JOIN a ON a.id = b.a WHERE b.x = $1 ORDER BY a.x, b.id, b.a LIMIT 3;
+
+-- Window functions
+SELECT x, id, row_number() OVER (PARTITION BY x ORDER BY y DESC, id) FROM b WHERE a = $1;
+SELECT x, id FROM (SELECT *, row_number() OVER (PARTITION BY x ORDER BY y, id) n FROM b WHERE a = $1) r WHERE n <= 2 ORDER BY x, id;
+SELECT a, id, n FROM (SELECT *, row_number() OVER (PARTITION BY a ORDER BY y DESC, id) n FROM b) r WHERE a = $1 AND n <= $2;
+SELECT a, id, n FROM (SELECT *, row_number() OVER (PARTITION BY x ORDER BY y, a, id) n FROM b WHERE x = ANY($1)) r WHERE n < 3;
+SELECT a, id, n FROM (SELECT *, row_number() OVER (PARTITION BY a, x ORDER BY id DESC) n FROM b) r WHERE x = ANY($1) AND a = $2 AND n = 1;
+SELECT a, id, n FROM (SELECT *, rank() OVER (PARTITION BY a ORDER BY y DESC) n FROM b) r WHERE a = ANY($1) AND n <= $2;
+SELECT id, n, m FROM (SELECT *, dense_rank() OVER w n, rank() OVER w m FROM b WHERE a = $1 WINDOW w AS (ORDER BY x)) r WHERE n <= 2;
+SELECT id, n, m FROM (SELECT *, row_number() OVER w n, lead(y) OVER w m FROM b WHERE a = $1 WINDOW w AS (ORDER BY x, id)) r WHERE n <= 2;
+SELECT id, n FROM (SELECT *, rank() OVER (PARTITION BY x ORDER BY y) n FROM b WHERE a = $1) r WHERE y = $2 AND n >= 2;
+SELECT a.id, r.id FROM a LEFT JOIN (SELECT *, row_number() OVER (PARTITION BY a ORDER BY y, id) n FROM b) r ON r.a = a.id AND r.n <= 2 WHERE a.x = $1;
+SELECT id, sum(y) OVER (ORDER BY x), lag(y, 1, -1::int8) OVER (PARTITION BY x ORDER BY id), count(*) FILTER (WHERE y > $2) OVER (PARTITION BY x) FROM b WHERE a = $1;
+SELECT id, avg(y) OVER (ORDER BY id ROWS BETWEEN 1 PRECEDING AND 2 FOLLOWING), ntile(3) OVER (ORDER BY id), cume_dist() OVER (ORDER BY x) FROM b WHERE a = $1;
+SELECT id, max(z) OVER (PARTITION BY z), sum(z) OVER (ORDER BY x RANGE 1 PRECEDING) FROM a;
+SELECT x, count(*), rank() OVER (ORDER BY count(*) DESC) FROM b WHERE a = $1 GROUP BY x;
+SELECT id, (SELECT max(n) FROM (SELECT sum(y + a.y) OVER (ORDER BY id) n FROM b WHERE b.a = a.id) r) FROM a WHERE x = $1;
+SELECT row_number() OVER () FROM b WHERE a = $1;
+SELECT id, row_number() OVER () FROM (SELECT id FROM b WHERE a = $1 ORDER BY y, id) s;
+SELECT a, id, rank() OVER (ORDER BY y DESC) FROM b ORDER BY y DESC, a, id LIMIT $1 OFFSET $2;
+SELECT a, id, dense_rank() OVER (PARTITION BY x ORDER BY y) n FROM b WHERE x = $1 ORDER BY n, id DESC, a LIMIT 3;
+SELECT id, row_number() OVER w n, sum(y) OVER (w ROWS 2 PRECEDING) FROM b WHERE a = $1 WINDOW w AS (ORDER BY x, id) ORDER BY n LIMIT 3 OFFSET 1;
+SELECT id, row_number() OVER (ORDER BY x, id) FROM b WHERE a = $1 ORDER BY x, id DESC LIMIT 3;
+SELECT id, rank() OVER (PARTITION BY x ORDER BY y) n FROM b WHERE a = $1 ORDER BY n, id LIMIT 3;
+SELECT b.id, a.y, rank() OVER (ORDER BY b.y) n FROM b JOIN a ON a.id = b.x WHERE b.a = $1 ORDER BY n, b.id LIMIT 2;
+
+-- Recursions. Rows often form cycles.
+WITH RECURSIVE t AS (SELECT id, ARRAY[coalesce(y, 0), id] path FROM b WHERE a = $1 AND x IS NULL UNION ALL SELECT b.id, path || ARRAY[coalesce(b.y, 0), b.id] FROM t JOIN b ON b.a = $1 AND b.x = t.id) SELECT id FROM t ORDER BY path LIMIT 5;
+WITH RECURSIVE up AS (SELECT id, x, y FROM a WHERE id = $1 UNION SELECT a.id, a.x, a.y FROM a JOIN up ON a.id = up.x) SELECT * FROM up;
+WITH RECURSIVE r(n) AS (SELECT $1::int UNION SELECT q FROM c JOIN r ON p = n) SELECT n FROM r;
+WITH RECURSIVE r(n) AS (SELECT q FROM c WHERE x = $1 UNION SELECT DISTINCT b.x FROM r, b WHERE b.id = n AND b.a = $2) SELECT count(*), sum(n) FROM r;
+WITH RECURSIVE r(n, depth) AS (SELECT q, 1 FROM c WHERE p = $1 UNION ALL SELECT q, depth + 1 FROM r JOIN c ON p = n WHERE depth < 3) SELECT n FROM r;
+WITH RECURSIVE r(n, seen) AS (SELECT $1::int, ARRAY[$1::int] UNION ALL SELECT x, seen || x FROM r JOIN c ON p = n AND q < 2 WHERE x <> ALL(seen)) SELECT n, seen, (SELECT y FROM a WHERE id = n) FROM r;
+WITH RECURSIVE r(n, depth) AS (SELECT $1::int, 0 UNION ALL SELECT s.id, depth + 1 FROM r, LATERAL (SELECT id FROM b WHERE a = n ORDER BY y, id LIMIT 2) s WHERE depth < 3) SELECT * FROM r;
+WITH RECURSIVE r(n) AS (SELECT $1::int UNION SELECT coalesce(a.x, 0) FROM r LEFT JOIN a ON a.id = n + 1 WHERE NOT EXISTS (SELECT FROM c WHERE p = n AND q = 0)) SELECT n FROM r ORDER BY n DESC LIMIT 2;
+WITH RECURSIVE r(n) AS (SELECT $1::int UNION ALL SELECT n + 1 FROM r WHERE n < 4) SELECT n, (SELECT count(*) FROM b WHERE a = n) FROM r;
+SELECT id, (WITH RECURSIVE r(n) AS (SELECT a.y UNION SELECT q FROM r JOIN c ON p = n AND c.x <> a.id) SELECT count(*) FROM r) FROM a WHERE x = $1;
+WITH RECURSIVE r(n) AS (SELECT $1::int UNION SELECT m FROM r, LATERAL (WITH RECURSIVE s(m) AS (SELECT x FROM a WHERE id = n UNION SELECT q FROM s JOIN c ON p = m AND q > p) SELECT m FROM s) s) SELECT n, rank() OVER (ORDER BY n) FROM r;
+
+-- Ranks that are counted. The values of d are spread over all the rungs.
+SELECT 1 + count(*) FROM d WHERE x > (SELECT x FROM d WHERE id = $1);
+SELECT count(*), sum(k), avg(x) FROM d WHERE y <= $1 * 4000000;
+SELECT count(*) FILTER (WHERE k > 1) FROM d WHERE s >= ($1 - 2) * 100 AND k <> 0;
+SELECT id, (SELECT count(*) FROM d o WHERE o.k = d.k AND o.y < d.y) FROM d WHERE id = ANY($1);
+SELECT count(*) FROM d me JOIN d o ON o.x >= me.x WHERE me.k = $1;
+SELECT n FROM (SELECT id, rank() OVER (ORDER BY x DESC) n FROM d) r WHERE id = $1;
+SELECT id, n, m FROM (SELECT id, rank() OVER w n, row_number() OVER w m FROM d WINDOW w AS (PARTITION BY k ORDER BY y, id DESC)) r WHERE id = ANY($1);
+SELECT n, x FROM (SELECT *, rank() OVER (ORDER BY s DESC NULLS LAST, x NULLS FIRST) n FROM d WHERE k > 0) r WHERE id = $1 AND n < 9;
+SELECT n FROM (SELECT *, rank() OVER (PARTITION BY a ORDER BY y DESC) n FROM b) r WHERE a = $1 AND id = $2;
+SELECT n FROM (SELECT *, row_number() OVER (ORDER BY x, id) n FROM b WHERE a = $1) r WHERE id = $2;
+SELECT n FROM (SELECT *, rank() OVER (ORDER BY x, z DESC) n FROM a) r WHERE id = $1;
+SELECT c.q, r.n FROM c LEFT JOIN (SELECT id, rank() OVER (ORDER BY x) n FROM d) r ON r.id = c.x WHERE c.p = $1;
