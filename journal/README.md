@@ -14,6 +14,7 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 - [Coming back with an old or empty disk](recovery.md), [even beside a dead node](pledges.md), [after a crash of only the process](vouchers.md), [moving a replica as files](parcels.md), and [what a node does with its directory](data-directory.md)
 - [Running the runbook, and the history check's recoveries](runbook-runs.md)
 - [Changing what is stored](formats.md), and [directories that other builds wrote](fixtures.md)
+- [Upgrading without stopping](rolling-upgrades.md)
 - [The storage and Raft libraries](storage-libraries.md), and [one host interface](host.md) for production and simulation
 
 **Shards**
