@@ -48,9 +48,9 @@ A ready epoch is released when the last promise ends. A node dates each word on 
 `sim/tests/sim/words.rs` looks at every node each millisecond, and counts bounds that are earlier than what any node takes for released. That found each of thirteen planted bugs in its first run, but for one:
 a lease that is regained at the released epoch needs the node's report to reach the root within one promise, so the story had to choose a child of the root.
 
-- A voter that answers before it knows its floor, or for seats that have changed, is tested on the register alone.
+- A voter that answers before it knows its floor, or for seats that have changed, has its story in `grounds.rs`. Seats move one at a time, so the second needs three voters that hear Raft and no roll.
 - A clock of another term shows as disagreement, and not as a wrong bound. Simulated clocks are days apart, and a word that is dated after its arrival is refused.
-- No bug is planted for a word that outlives a rebuild. A node follows only words of its pulse's term, and a rebuild begins another.
+- A word that outlives a rebuild shows likewise, as later words that are not followed. Its promise cannot last that long: new voters first wait out a lease.
 
 ## A bound for each request
 

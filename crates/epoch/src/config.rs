@@ -10,8 +10,13 @@ pub struct Config {
     /// The period of a busy cluster's [tick](tributary_host::Tick), which is longer in a large one. Each
     /// tick costs CPU on every node, and a write waits for the next. With zero, nothing waits.
     pub tick: Duration,
-    /// Up to this many nodes, all are children of the root. A simulation lowers it, to have relays among few.
+    /// A cluster of more nodes is *large*: it has a schedule, and its control plane has a thread of its own.
+    pub few_nodes: usize,
+    /// Up to this many nodes, all are children of the root. Any more make a large cluster. A simulation lowers it, to
+    /// have relays among few.
     pub flat_nodes: usize,
+    /// A large cluster has relays sooner, while its root would send more bytes of frames a second than this.
+    pub flat_bytes: usize,
     /// The longest that a parent waits for a node that lags or has fallen silent. That node's views get three
     /// quarters of it. Beyond eight nodes both are shorter, if the others are quick.
     pub settle_deadline: Duration,
@@ -96,9 +101,14 @@ impl Config {
         self.timeline_bytes.min(32 << 20)
     }
 
-    /// Whether the tree of these nodes has relays.
-    pub(crate) fn is_deep(&self, membership: &Membership) -> bool {
-        membership.nodes().len() > self.flat_nodes
+    /// See [`Config::few_nodes`].
+    pub(crate) fn is_large(&self, membership: &Membership) -> bool {
+        membership.nodes().len() > self.most_flat(true)
+    }
+
+    /// Up to how many nodes the tree has no relays. That depends on whether frames are too bulky for the root.
+    pub(crate) fn most_flat(&self, is_bulky: bool) -> usize {
+        if is_bulky { self.few_nodes.min(self.flat_nodes) } else { self.flat_nodes }
     }
 
     /// The tick's period in a cluster of this size. An epoch costs messages on every node however
@@ -122,7 +132,9 @@ impl Default for Config {
     fn default() -> Config {
         Config {
             tick: Duration::from_millis(8),
-            flat_nodes: 16,
+            few_nodes: 16,
+            flat_nodes: 64,
+            flat_bytes: 64 << 20,
             settle_deadline: Duration::from_millis(150),
             retention: Duration::from_secs(10),
             retained_bytes: 1 << 30,

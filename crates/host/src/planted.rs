@@ -161,6 +161,14 @@ pub enum Bug {
     LeaseFromReleased,
     /// What a node shows, and so where its writes search, can be earlier than its bound.
     SearchIgnoresWord,
+    /// A request goes by the clock as it was read for the one before.
+    ClockBeforeRequest,
+    /// The last word from before a rebuild is taken for later than those of a lower Raft term after it.
+    WordOutlivesRebuild,
+    /// A voter that has restarted says what has settled before it has heard a roll.
+    NewVoterAnswers,
+    /// A voter that has lost its seat goes on saying what has settled.
+    UnseatedVoterAnswers,
     /// The holder of a sequence gives out numbers without a lease.
     HolderIgnoresLease,
     /// The follower announces that no table has commits that are yet to be applied.
@@ -185,7 +193,7 @@ pub enum Bug {
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 85] = [
+    pub const ALL: [Bug; 89] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -261,6 +269,10 @@ impl Bug {
         Bug::GroundIgnoresSchedule,
         Bug::LeaseFromReleased,
         Bug::SearchIgnoresWord,
+        Bug::ClockBeforeRequest,
+        Bug::WordOutlivesRebuild,
+        Bug::NewVoterAnswers,
+        Bug::UnseatedVoterAnswers,
         Bug::HolderIgnoresLease,
         Bug::PendingTablesUntold,
         Bug::SnapshotIgnored,
@@ -352,6 +364,10 @@ impl fmt::Display for Bug {
             Bug::GroundIgnoresSchedule => "ground-ignores-schedule",
             Bug::LeaseFromReleased => "lease-from-released",
             Bug::SearchIgnoresWord => "search-ignores-word",
+            Bug::ClockBeforeRequest => "clock-before-request",
+            Bug::WordOutlivesRebuild => "word-outlives-rebuild",
+            Bug::NewVoterAnswers => "new-voter-answers",
+            Bug::UnseatedVoterAnswers => "unseated-voter-answers",
             Bug::HolderIgnoresLease => "holder-ignores-lease",
             Bug::PendingTablesUntold => "pending-tables-untold",
             Bug::SnapshotIgnored => "snapshot-ignored",

@@ -21,7 +21,7 @@ use crate::schedule::words;
 use crate::waits::Waits;
 use crate::{Cluster, Epoch, Unreachable};
 
-/// In a flat tree, settling usually takes less, and is cheaper to wait for than going back.
+/// In a small cluster, settling usually takes less, and is cheaper to wait for than going back.
 const LATE: Duration = Duration::from_millis(5);
 /// An answer that cannot go back gains by asking only if the news has been lost, as when the root has failed.
 const LOST: Duration = Duration::from_millis(40);
@@ -38,7 +38,7 @@ impl Cluster {
     /// [is adrift](Self::is_adrift).
     pub async fn common_ground(&self, epoch: Epoch) -> Result<Epoch, Unreachable> {
         let node = self.node();
-        if self.has_settled(epoch) || !node.config.is_deep(&self.membership()) {
+        if self.has_settled(epoch) || !node.config.is_large(&self.membership()) {
             return self.ground_after(LATE, epoch).await;
         }
         let by_word = async {
@@ -46,7 +46,7 @@ impl Cluster {
             node.settled.get().min(epoch)
         };
         let by_voters = async {
-            // Under relays, settling takes several round trips and the slowest of many nodes. So only a word is worth a wait.
+            // In a large cluster, settling takes several round trips and the slowest of many nodes. So only a word is worth a wait.
             if words::is_in_force(node) {
                 wake_at(Some(Instant::now() + LATE)).await;
             }

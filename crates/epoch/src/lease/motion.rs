@@ -1,4 +1,4 @@
-//! How an epoch settles without a call of the roll, where there are at most three voters and no relays.
+//! How an epoch settles without a call of the roll, where there are at most three voters and few nodes.
 //!
 //! The root notes in its own [register](super::register) that every node shows the epoch, and *moves* it to the
 //! other voters, down the tree. Any one of them makes a majority with the root. So it notes the epoch too, and

@@ -263,9 +263,19 @@ impl Register {
     }
 
     /// Notes that `epoch` has settled. It says nothing while it may know less than it has once said.
-    pub fn ground(&mut self, epoch: Epoch, replica: &Status, now: Instant) -> Option<Ground> {
+    pub fn ground(
+        &mut self,
+        epoch: Epoch,
+        replica: Option<&Status>,
+        now: Instant,
+    ) -> Option<Ground> {
         self.learn(Ready { epoch, left: Duration::ZERO }, now);
-        let (voters, (epoch, time)) = (self.current(replica)?.voters.clone(), self.ready);
+        let voters = match &self.roll {
+            None if self.host.has_bug(Bug::NewVoterAnswers) => &replica?.voters,
+            Some((roll, _)) if self.host.has_bug(Bug::UnseatedVoterAnswers) => &roll.voters,
+            _ => &self.current(replica?)?.voters,
+        };
+        let (voters, (epoch, time)) = (voters.clone(), self.ready);
         let ready = Ready { epoch, left: time.saturating_duration_since(now) };
         (epoch >= self.forgotten).then_some(Ground { voters, ready })
     }
@@ -333,12 +343,12 @@ mod tests {
         };
         assert!(!register.note_promise(&promise, &seated, now));
         assert!(register.note(roll, &seated, now).is_some());
-        assert!(register.ground(Epoch(0), &seated, now).is_none());
+        assert!(register.ground(Epoch(0), Some(&seated), now).is_none());
         assert!(register.note_promise(&promise, &seated, now));
-        assert_eq!(register.ground(Epoch(0), &seated, now).unwrap().ready.epoch, Epoch(9));
+        assert_eq!(register.ground(Epoch(0), Some(&seated), now).unwrap().ready.epoch, Epoch(9));
 
         let moved = Status { voters: seated.voters[1..].into(), ..seated };
-        assert!(register.ground(Epoch(0), &moved, now).is_none());
+        assert!(register.ground(Epoch(0), Some(&moved), now).is_none());
         assert!(!register.note_promise(&promise, &moved, now));
     }
 }

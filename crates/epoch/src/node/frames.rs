@@ -150,7 +150,7 @@ impl Node {
         self.newest.raise(state.epoch);
         drop(timeline);
         if changed.0 {
-            self.host.set_apart(self.config.is_deep(&self.membership.current.load()));
+            self.host.set_apart(self.config.is_large(&self.membership.current.load()));
             self.membership.notify();
         }
         if changed.1 {

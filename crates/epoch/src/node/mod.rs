@@ -138,7 +138,7 @@ impl Node {
     ) -> Arc<Node> {
         let (now, epoch) = (Instant::now(), state.epoch);
         sequencer.witness.note(&state);
-        host.set_apart(config.is_deep(&state.membership));
+        host.set_apart(config.is_large(&state.membership));
         let relay = Relay::new(id, &config, &state, pulse, now);
         let core = Core {
             relay,
@@ -285,6 +285,7 @@ impl Node {
         loop {
             let alarm = self.act(|core, now| {
                 core.relay.note_traffic(self.host.traffic());
+                core.relay.promise = self.words.promise.get();
                 if core.relay.tick(now) {
                     self.tend_lines(core, false, now);
                 }

@@ -1,6 +1,6 @@
-//! When the root of a deep tree closes each tick: at the point of the period where that has lately kept reports least.
+//! When the root of a large cluster closes each tick: at the point of the period where that has lately kept reports least.
 //!
-//! Reports take several hops there, so their burst can end at any point, even after the next tick has begun. And some
+//! Reports come from many machines, perhaps by relays, so their burst can end at any point, even after the next tick has begun. And some
 //! leader of many is always late. So the root does not look for the end. It counts where in the period reports come.
 //!
 //! Invariant: no report is kept for longer than a period, or one and a half while the closing moves.

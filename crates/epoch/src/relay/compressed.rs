@@ -38,6 +38,15 @@ impl Bundle {
         &self.frames
     }
 
+    /// How many bytes it takes on a link. It is encoded only once.
+    pub fn size(&mut self) -> usize {
+        self.encoded = self.encoded.take().or_else(|| encode(&self.frames).ok());
+        match &self.encoded {
+            Some(Encoded::Plain(bytes) | Encoded::Compressed { bytes, .. }) => bytes.len(),
+            None => 0,
+        }
+    }
+
     /// A bundle of `frames`, which is this one if it has just those.
     pub fn of(self, frames: Frames) -> Bundle {
         let is_same = self.frames.iter().map(Arc::as_ptr).eq(frames.iter().map(Arc::as_ptr));

@@ -1,8 +1,8 @@
 //! The parcels that a node keeps back, so that they share messages, and a tick's reports make one epoch.
 //!
-//! Leaders all propose at the tick, so their reports come in a burst. The root of a flat tree learns how long after the
+//! Leaders all propose at the tick, so their reports come in a burst. The root of a small cluster learns how long after the
 //! tick that usually ends, and *closes* then, or sooner if it [hears](super::muster) that the reports are all in. That
-//! is the cut. A deep tree's root has [its own way](super::closing). Relays have no closing, since a report that
+//! is the cut. A large cluster's root has [its own way](super::closing). Relays have no closing, since a report that
 //! missed both theirs and the root's would lose two periods.
 //!
 //! Invariant: no parcel is kept past the next tick's closing.
@@ -80,8 +80,8 @@ impl Hold {
     }
 
     /// For the root: keeps a report until the closing.
-    pub fn add_report(&mut self, report: (Hops, Parcel), tick: Tick, is_deep: bool, now: Instant) {
-        let due = if is_deep { self.deep.add(tick, now) } else { self.flat_closing(tick, now) };
+    pub fn add_report(&mut self, report: (Hops, Parcel), tick: Tick, is_large: bool, now: Instant) {
+        let due = if is_large { self.deep.add(tick, now) } else { self.flat_closing(tick, now) };
         self.opened.get_or_insert(now);
         self.reports.add(report, due);
     }

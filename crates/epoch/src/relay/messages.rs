@@ -31,13 +31,16 @@ pub(crate) struct Pulse {
     pub lateness: u32,
     /// See [`Strain::queueing`].
     pub queueing: Option<u32>,
+    /// Frames are too [bulky](super::bulk) for a flat tree.
+    pub is_bulky: bool,
 }
 
 impl Pulse {
     /// What a node goes by until it hears one.
     pub fn first(term: u64, root: NodeId, now: ClusterTime) -> Pulse {
         let (settled, everywhere) = (Epoch(0), Epoch(0));
-        Pulse { term, beat: 0, root, now, settled, everywhere, lateness: 0, queueing: None }
+        let (beat, lateness, queueing, is_bulky) = Default::default();
+        Pulse { term, beat, root, now, settled, everywhere, lateness, queueing, is_bulky }
     }
 }
 

@@ -8,6 +8,7 @@
 //!
 //! Invariant: `pulse.settled` and `pulse.everywhere` never fall.
 
+mod bulk;
 mod children;
 mod closing;
 mod compressed;
@@ -28,6 +29,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use tributary_host::{Address, Tick, Traffic};
 
+use self::bulk::Bulk;
 use self::children::{Audience, Children};
 pub(crate) use self::compressed::Bundle;
 use self::heavy::InTransit;
@@ -117,7 +119,10 @@ pub(crate) struct Relay {
     parents: Parents,
     children: Children,
     in_transit: InTransit,
+    bulk: Bulk,
     pace: Pace,
+    /// The length of the last word's.
+    pub promise: Duration,
     /// It is called slow, and its lease has run out.
     is_excused: bool,
     metronome: Metronome,
@@ -142,10 +147,12 @@ impl Relay {
             pulsed: now,
             steady: SteadyClock::new(pulse.term, pulse.now, now),
             leading: false,
-            parents: Parents::new(me, &state.membership, config.flat_nodes),
+            parents: Parents::new(me, &state.membership, config.most_flat(pulse.is_bulky)),
             children: Children::new(state.epoch, now),
             in_transit: InTransit::default(),
+            bulk: Bulk::new(now),
             pace: Pace::default(),
+            promise: Duration::ZERO,
             is_excused: false,
             metronome: Metronome::default(),
             tempo: Tempo::default(),
@@ -156,7 +163,7 @@ impl Relay {
             next_heartbeat: now,
             outputs: Vec::new(),
         };
-        relay.muster.follow(&state.membership, relay.is_deep());
+        relay.muster.follow(&state.membership, relay.is_large());
         relay.start_over(now);
         relay
     }
@@ -238,6 +245,7 @@ impl Relay {
         (self.pulsed, self.leading) = (now, true);
         self.steady.hear(term, clock, now);
         if elected {
+            self.bulk = Bulk::new(now);
             self.outputs
                 .extend(self.parents.replace(None).map(|it| Output::Up(it, Up::Leave(self.me))));
             self.beat(now);
@@ -263,7 +271,7 @@ impl Relay {
 
     /// For the root: whether a motion would reach one of the other `voters`, if there are any.
     pub fn can_move(&self, voters: &[Address]) -> bool {
-        voters.len() == 1 || !self.is_deep() && self.children.include(voters)
+        voters.len() == 1 || !self.is_large() && self.children.include(voters)
     }
 
     pub fn make_motion(&mut self, epoch: Epoch, voters: &[Address], now: Instant) {
@@ -300,14 +308,13 @@ impl Relay {
         }
     }
 
-    /// Whether the tree has relays.
-    fn is_deep(&self) -> bool {
-        self.config.is_deep(&self.membership)
+    fn is_large(&self) -> bool {
+        self.config.is_large(&self.membership)
     }
 
     /// Whether the root keeps a [schedule](crate::schedule), whose words then tell of each release.
     pub fn has_words(&self) -> bool {
-        self.is_deep() && self.metronome.tick().is_some()
+        self.is_large() && self.metronome.tick().is_some()
     }
 
     /// All the children, if one has come or gone since this was last asked.
@@ -352,10 +359,16 @@ impl Relay {
         if fresh {
             self.metronome.follow(down.tick, now);
         }
+        let is_reshaped = self.pulse.is_bulky != old.is_bulky;
+        if is_reshaped {
+            self.reshape();
+        }
         if down.pulse.term > old.term {
             self.leading = false;
             self.start_over(now);
             self.greet_children(now);
+        } else if is_reshaped {
+            self.follow_shape(now);
         } else if !self.leading && down.in_touch && self.parents.would_rather_have(down.from) {
             self.choose_parent(0, now);
         }
@@ -396,10 +409,19 @@ impl Relay {
     fn follow_membership(&mut self, membership: &Arc<Membership>, now: Instant) {
         let old = std::mem::replace(&mut self.membership, membership.clone());
         if !old.shares_members(membership) || old.sequencer() != membership.sequencer() {
-            self.parents.reshape(membership, self.config.flat_nodes);
+            self.reshape();
         }
-        self.muster.follow(membership, self.is_deep());
-        if self.parents.rank(self.pulse.root, membership) && !self.leading {
+        self.muster.follow(membership, self.is_large());
+        self.follow_shape(now);
+    }
+
+    fn reshape(&mut self) {
+        self.parents.reshape(&self.membership, self.config.most_flat(self.pulse.is_bulky));
+    }
+
+    /// Goes to its first choice of a parent, if that is now another.
+    fn follow_shape(&mut self, now: Instant) {
+        if self.parents.rank(self.pulse.root, &self.membership) && !self.leading {
             self.choose_parent(0, now);
         }
     }
@@ -468,7 +490,7 @@ impl Relay {
             self.children.drop_silent(self.longest_silence(), now);
             if self.leading {
                 self.metronome.heartbeat();
-                self.tempo.review(&self.attendance(now), self.is_deep(), self.configured_period());
+                self.tempo.review(&self.attendance(now), self.is_large(), self.configured_period());
             }
             // A relay that is in touch speaks when its parent does. A busy root's last frame stands for its heartbeat.
             let has_spoken =
@@ -572,8 +594,22 @@ impl Relay {
         self.pulse.beat += 1;
     }
 
-    fn send_down(&mut self, frames: Bundle, now: Instant) {
+    /// For the root: decides whether the tree needs relays for the frames' sake.
+    fn weigh(&mut self, frames: &mut Bundle, now: Instant) {
+        let nodes = self.membership.nodes().len();
+        let has_choice = self.is_large() && nodes <= self.config.flat_nodes;
+        let (was_bulky, limit) = (self.pulse.is_bulky, self.config.flat_bytes);
+        self.pulse.is_bulky =
+            has_choice && self.bulk.add(frames.size() * (nodes - 1), (was_bulky, limit), now);
+        if self.pulse.is_bulky != was_bulky {
+            tracing::info!(has_relays = self.pulse.is_bulky, "the tree changes its shape");
+            self.reshape();
+        }
+    }
+
+    fn send_down(&mut self, mut frames: Bundle, now: Instant) {
         if self.leading {
+            self.weigh(&mut frames, now);
             self.beat(now);
         }
         if !self.children.is_empty() {
@@ -594,12 +630,12 @@ impl Relay {
         }
         if let (true, Parcel::Report(_, demand)) = (self.leading, &parcel) {
             self.metronome.count(demand.writes);
-            // In a flat tree an extra epoch costs less than making writes wait for the next tick.
-            let is_deep = self.is_deep();
+            // In a small cluster an extra epoch costs less than making writes wait for the next tick.
+            let is_large = self.is_large();
             if let Some(tick) = self.metronome.tick()
-                && (is_deep || !demand.is_contested)
+                && (is_large || !demand.is_contested)
             {
-                return self.hold.add_report((hops, parcel), tick, is_deep, now);
+                return self.hold.add_report((hops, parcel), tick, is_large, now);
             }
         }
         if let Some(tick) = self.cluster_tick().filter(|_| !self.leading)
@@ -630,7 +666,11 @@ impl Relay {
 
     fn grace(&self) -> Duration {
         let grace = self.unscheduled_grace();
-        if self.has_words() { pace::scheduled_grace(grace, self.usual()) } else { grace }
+        if self.has_words() {
+            pace::scheduled_grace(grace, self.usual(), self.promise)
+        } else {
+            grace
+        }
     }
 
     /// The nodes' usual lateness.

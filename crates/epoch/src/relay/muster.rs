@@ -1,7 +1,7 @@
 //! Finding out that a tick's reports are all in, so that the root need not wait for its usual [closing](super::hold).
 //!
-//! In a flat tree, each node that leads a shard says once in each tick that it is *through*: after its last report,
-//! or at the tick itself if it has nothing to propose. Under relays that would be a message from every idle node.
+//! In a small cluster, each node that leads a shard says once in each tick that it is *through*: after its last report,
+//! or at the tick itself if it has nothing to propose. In a large one that would be a message from every idle node.
 //!
 //! Invariant: only speed depends on it. A report that comes after all are through has missed the closing.
 
@@ -20,7 +20,7 @@ pub(crate) struct Through(u32);
 
 #[derive(Default)]
 pub(super) struct Muster {
-    /// Those who lead shards. It is empty in a deep tree.
+    /// Those who lead shards. It is empty in a large cluster.
     leaders: NodeSet,
     /// The last tick that this node has seen begin, and the last that it was through with.
     begun: Option<Instant>,
@@ -35,8 +35,8 @@ fn is_later(at: Instant, before: Option<Instant>, tick: Tick) -> bool {
 }
 
 impl Muster {
-    pub fn follow(&mut self, membership: &Membership, is_deep: bool) {
-        let shards = membership.shards().filter(|_| !is_deep);
+    pub fn follow(&mut self, membership: &Membership, is_large: bool) {
+        let shards = membership.shards().filter(|_| !is_large);
         self.leaders = shards.filter_map(|shard| shard.replication.leader).collect();
     }
 

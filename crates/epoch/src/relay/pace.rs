@@ -98,8 +98,8 @@ pub(super) fn grace(config: &Config, nodes: usize, usual: Duration) -> Duration 
 
 /// The same under a [schedule](crate::schedule), where reads come to an epoch only a promise after it is reported done.
 /// The views have that time anyway, so while they are usually quick, writes do not wait for them at all.
-pub(super) fn scheduled_grace(grace: Duration, usual: Duration) -> Duration {
-    grace.min((SLACK * usual).saturating_sub(NOISE))
+pub(super) fn scheduled_grace(grace: Duration, usual: Duration, promise: Duration) -> Duration {
+    grace.min((SLACK * usual).saturating_sub(promise.max(NOISE)))
 }
 
 /// How much longer than usual a silence must be before it means that a node or a link has failed.

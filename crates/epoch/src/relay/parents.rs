@@ -62,7 +62,7 @@ impl Parents {
         self.current.as_ref().map(|parent| (parent.id, &parent.address))
     }
 
-    /// For when members have come or gone.
+    /// For when members have come or gone, or the root calls for another shape.
     pub fn reshape(&mut self, membership: &Membership, flat_nodes: usize) {
         self.tree = Tree::of(membership, flat_nodes);
     }

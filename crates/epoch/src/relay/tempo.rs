@@ -11,7 +11,7 @@
 //! nearly all its spare time on answering sooner. journal/tempo.md has the measurements.
 //!
 //! Invariant: the period is no shorter than the configured one while any node has no idle time. It is longer only while
-//! most nodes of a deep tree are *full*, or the machines are late.
+//! most nodes of a large cluster are *full*, or the machines are late.
 
 use std::time::Duration;
 
@@ -102,16 +102,16 @@ pub(super) struct Tempo {
 
 impl Tempo {
     /// For the root, at each heartbeat. The cluster's size calls for the `configured` period.
-    pub fn review(&mut self, all: &Attendance, is_deep: bool, configured: Duration) {
+    pub fn review(&mut self, all: &Attendance, is_large: bool, configured: Duration) {
         let Attendance { strain, standard, .. } = *all;
-        // In a flat tree a doubled tick gains 4% of reads at most, and writes take half as long again.
-        self.weigh(if is_deep { strain } else { Strain::default() });
-        // Views take longer over a longer tick's epoch, so under relays they would keep it long with CPU to spare.
+        // In a small cluster a doubled tick gains 4% of reads at most, and writes take half as long again.
+        self.weigh(if is_large { strain } else { Strain::default() });
+        // Views take longer over a longer tick's epoch, so among many nodes they would keep it long with CPU to spare.
         self.lateness =
-            if is_deep && !self.is_full { standard.overrun() } else { standard.usual() };
-        // Relays need the tick to merge reports. And nodes that are late have no time to spare, whatever
+            if is_large && !self.is_full { standard.overrun() } else { standard.usual() };
+        // Many nodes need the tick to merge reports. And nodes that are late have no time to spare, whatever
         // they think: they share their cores.
-        let may_shorten = !is_deep && standard.usual() <= NOISE;
+        let may_shorten = !is_large && standard.usual() <= NOISE;
         self.adjust(
             if may_shorten { strain } else { Strain::of(Traffic::default()) },
             self.longest(configured),
@@ -182,12 +182,12 @@ mod tests {
     }
 
     #[test]
-    fn a_deep_tree_ticks_half_as_often_while_its_nodes_are_full() {
+    fn a_large_cluster_ticks_half_as_often_while_its_nodes_are_full() {
         let mut tempo = Tempo::default();
-        let mut period = |full: u32, is_deep| {
+        let mut period = |full: u32, is_large| {
             let strain = Strain { serving: 10, full, ..Strain::of(Traffic::default()) };
             let all = Attendance::of(crate::NodeId(1), crate::Epoch(0), Default::default(), strain);
-            (0..20).for_each(|_| tempo.review(&all, is_deep, LONGEST));
+            (0..20).for_each(|_| tempo.review(&all, is_large, LONGEST));
             tempo.longest(LONGEST).as_millis()
         };
         assert_eq!([4, 6, 4, 2].map(|full| period(full, true)), [8, 16, 16, 8]);

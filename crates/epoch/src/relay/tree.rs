@@ -1,7 +1,7 @@
 //! The shape of the relay tree.
 //!
-//! Each level adds four hops to every write. So a small cluster's tree is flat, and a larger one's has two
-//! levels: about √N relays, over which the other nodes of their host or zone are dealt out evenly. The
+//! Each level adds four hops to every write. So the tree is flat while the root can [afford](super::bulk) that, and otherwise
+//! has two levels: about √N relays, over which the other nodes of their host or zone are dealt out evenly. The
 //! sequencer's voters have work enough, so they are leaves. The top hangs from a vacant slot, which the
 //! sequencer's leader fills.
 //!

@@ -1,9 +1,9 @@
-//! The schedule: why a node of a busy, deep tree can read at an epoch that has been released, and ask nobody.
+//! The schedule: why a node of a large, busy cluster can read at an epoch that has been released, and ask nobody.
 //!
 //! An epoch is *ready* once every node shows it or has no [lease](crate::lease). It is *released* at its time, and
 //! outside this crate only then has it *settled*. Every few milliseconds the root sends a [`Word`] down the tree. That
 //! lists the releases to come, and *promises* that there will be no other for a while. So until then a read needs no
-//! lease, and need not be held for an epoch that the node has ahead of others. A flat or quiet tree gets no words.
+//! lease, and need not be held for an epoch that the node has ahead of others. A small or quiet cluster gets no words.
 //! It has no promise to keep, so each epoch is released as soon as it is ready.
 //!
 //! | part | where it runs | what it does |

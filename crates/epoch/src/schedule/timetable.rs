@@ -17,7 +17,7 @@ use crate::{Epoch, NodeId};
 
 /// Until a node has said what it needs: enough for round trips of 2 ms.
 pub(super) const FIRST_PROMISE: Duration = GAP.saturating_add(Duration::from_millis(7));
-/// About a second's worth in the smallest tree that has relays.
+/// The median is of so many of the latest.
 const WISHES: usize = 32;
 
 #[derive(Default)]

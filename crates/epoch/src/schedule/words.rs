@@ -23,6 +23,7 @@ use tributary_host::{Address, Bug, Counter, Host, MetricName};
 use super::clock::{self, RootClock, Stamp};
 use super::timetable::FIRST_PROMISE;
 use super::{LONGEST_PROMISE, Word};
+use crate::history::raft_term;
 use crate::lease::{Time, at_least, at_most};
 use crate::node::Node;
 use crate::{Cluster, Epoch};
@@ -69,6 +70,10 @@ pub(crate) struct Words {
     bound: AtomicU64,
     until: Time,
     next_turn: Time,
+    /// The length of the latest.
+    pub promise: Time,
+    /// For [`Bug::ClockBeforeRequest`].
+    last_look: AtomicU64,
     /// The node may not have its frame yet.
     released: AtomicU64,
     /// Until then, to be without a word is counted. The second is for words that had a date.
@@ -93,6 +98,8 @@ impl Words {
             bound: 0.into(),
             until: Time::default(),
             next_turn: Time::default(),
+            promise: Time::default(),
+            last_look: 0.into(),
             released: 0.into(),
             expected: Default::default(),
             heard: Mutex::default(),
@@ -142,6 +149,10 @@ fn promised(node: &Node, now: Duration) -> Option<Epoch> {
 #[inline]
 pub(crate) fn bound(node: &Node, now: Duration) -> Option<Epoch> {
     let (words, newest) = (&node.words, node.newest.get());
+    let now = match node.host.has_bug(Bug::ClockBeforeRequest) {
+        true => Duration::from_nanos(words.last_look.swap(now.as_nanos() as u64, SeqCst)),
+        false => now,
+    };
     let lack = match promised(node, now) {
         Some(bound) if bound <= newest || node.host.has_bug(Bug::WordWithoutFrames) => {
             return Some(bound.min(newest).max(node.floor()));
@@ -175,7 +186,8 @@ pub(crate) async fn next_bound(node: &Node) -> Epoch {
 pub(super) fn hear(node: &Arc<Node>, word: Word) {
     let Node { host, words, .. } = &**node;
     let mut heard = words.heard.lock();
-    if (word.term, word.made.time) <= (heard.term, heard.made) {
+    let rank = |term| if host.has_bug(Bug::WordOutlivesRebuild) { raft_term(term) } else { term };
+    if (rank(word.term), word.made.time) <= (rank(heard.term), heard.made) {
         return;
     }
     let audience = words.audience.load();
@@ -193,6 +205,7 @@ pub(super) fn hear(node: &Arc<Node>, word: Word) {
     }
     let now = Stamp::read(host);
     heard.learn(now.time);
+    words.promise.set(word.promise);
     heard.date = date(node, &word, now, heard.wish);
     words.expected[0].set(now.time + SILENCE);
     if let Some(date) = heard.date {

@@ -1,7 +1,7 @@
 //! What the sequencer's leader keeps in memory for one term, and the commands that it makes of it.
 //!
 //! All of it may be lost: whoever sent a parcel repeats it until a frame shows its effect. The
-//! leader has one command in flight at a time, so it always decides on the ledger's latest state.
+//! leader decides on the ledger's latest state, and on what the commands [in flight](super::flights) will add to the cut.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,6 +11,7 @@ use tokio::time::Instant;
 use tributary_schema::SourceId;
 
 use super::command::{CLOCK_LEASE, Command, Orders, Request, ShardReport};
+use super::flights::Flights;
 use super::ledger::Ledger;
 use super::policy::Placer;
 use super::stragglers;
@@ -64,6 +65,7 @@ pub(super) struct Leader<Caller> {
     placer: Box<dyn Placer>,
     next_review: Instant,
     next_epoch: Instant,
+    pub flights: Flights,
 }
 
 /// A node's word on its state, and the epoch that its replicas have reached.
@@ -181,6 +183,7 @@ impl<Caller> Leader<Caller> {
             placer,
             next_review: now,
             next_epoch: now,
+            flights: Flights::default(),
         }
     }
 
@@ -277,14 +280,14 @@ impl<Caller> Leader<Caller> {
         self.next_review = self.next_review.min(now.max(self.liveness.reviewed + HEARTBEAT / 5));
     }
 
-    /// The next command, if there is anything to say, and whom its answers go to.
+    /// The next command, if there is anything to say, and whom its answers go to. It is then in flight.
     pub fn command(
         &mut self,
         ledger: &Ledger,
         now: Instant,
     ) -> Option<(Command, Vec<Option<Caller>>)> {
         let (state, clock) = (ledger.state(), self.clock(now));
-        let mut orders = Orders { base: state.epoch, ..Orders::default() };
+        let mut orders = Orders { base: self.flights.base(state), ..Orders::default() };
         let mut overdue = false;
         if now >= self.next_review {
             self.next_review = now + HEARTBEAT;
@@ -303,12 +306,15 @@ impl<Caller> Leader<Caller> {
         let Config { retention, retained_bytes, .. } = self.config;
         orders.horizon = ledger.next_horizon(self.needed, retention, retained_bytes);
         // A tick's reports come together. This bounds what all else can cost a large cluster in epochs.
-        if self.config.is_deep(&state.membership) {
+        let is_large = self.config.is_large(&state.membership);
+        if is_large {
             self.next_epoch = now + self.config.period(state.membership.live_nodes().len()) / 2;
         }
         let aborts = std::mem::take(&mut self.aborts).into_values().collect();
         let (requests, callers) = requests.into_iter().unzip();
-        Some((Command { now: clock, reports, aborts, orders, requests }, callers))
+        let command = Command { now: clock, reports, aborts, orders, requests };
+        self.flights.add(&command, ledger, is_large);
+        Some((command, callers))
     }
 
     /// Takes the requests that need not give way. A commit takes longer than a swap, so without
@@ -327,8 +333,8 @@ impl<Caller> Leader<Caller> {
     /// Takes the reports that continue the cut, and drops those that never can. Shards take turns,
     /// so that none starves when a command is full.
     fn contiguous_reports(&mut self, state: &State) -> Vec<Arc<ShardReport>> {
-        let mut turns: Vec<_> =
-            self.reports.iter_mut().map(|(id, it)| (state.position(*id), it)).collect();
+        let place = |shard: &ShardId| self.flights.position(*shard, state);
+        let mut turns = Vec::from_iter(self.reports.iter_mut().map(|(id, it)| (place(id), it)));
         let first = state.epoch.0 as usize % turns.len().max(1);
         turns.rotate_left(first);
         let (mut taken, mut weight) = (Vec::new(), 0);

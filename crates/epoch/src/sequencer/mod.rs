@@ -6,6 +6,7 @@
 
 pub(crate) mod command;
 mod doubt;
+mod flights;
 mod inquest;
 mod leader;
 pub(crate) mod ledger;

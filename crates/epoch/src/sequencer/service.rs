@@ -2,6 +2,8 @@
 //!
 //! Locks are taken in the order: the node's core, `leader`, `ledger`.
 
+mod lead;
+
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -32,10 +34,8 @@ use crate::relay::messages::{Attendance, Parcel};
 use crate::state::State;
 use crate::timeline::Frames;
 use crate::witness::{Recall, Recollect, Testify, Witness};
-use crate::{ClusterTime, Config, Epoch, NodeId, Position, ShardId, waits};
+use crate::{ClusterTime, Config, Epoch, Position, ShardId};
 
-/// Nodes that join together copy the state down a tree this wide, and not all from the sequencer.
-const COPIES_BY_EACH: u32 = 8;
 /// Long enough for an election to end. After it, the next voter is asked.
 const ASK_TIMEOUT: Duration = Duration::from_millis(1500);
 
@@ -683,96 +683,5 @@ impl Sequencer {
         act: impl FnOnce(&mut Leader<Responder<Ask>>, &Ledger) -> T,
     ) -> Option<T> {
         self.leader.lock().as_mut().map(|leader| act(leader, &self.ledger.lock()))
-    }
-
-    /// Epochs are self-clocked: the next starts when the last is out and there is something to say.
-    async fn lead(&self, group: &Group<SequencerMachine>, term: u64) {
-        let (mut is_root, pulse_term) = (false, self.ledger.lock().state().epoch.pulse_term(term));
-        let [queueing, committing] =
-            ["queueing", "committing"].map(|name| waits::leg(self.host.metrics(), name));
-        loop {
-            let Some(next_epoch) = self.with_leader(|leader, _| leader.next_epoch()) else {
-                return;
-            };
-            if Instant::now() < next_epoch {
-                sleep_until(next_epoch).await;
-            }
-            let now = Instant::now();
-            let step = self.with_leader(|leader, ledger| {
-                let reviewing = now >= leader.next_review() || !is_root;
-                let command = leader.command(ledger, now);
-                if let Some(since) = leader.reported.take().filter(|_| command.is_some()) {
-                    queueing.observe(now - since);
-                }
-                let state = ledger.state();
-                let news =
-                    reviewing.then(|| (leader.clock(now), leader.everywhere(state), state.epoch));
-                (command, news, leader.next_review())
-            });
-            let Some((command, news, next_review)) = step else { return };
-            if let Some(((clock, everywhere, newest), node)) = news.zip(self.node()) {
-                node.lead((pulse_term, newest), clock, everywhere, group.status().voters);
-                is_root = true;
-            }
-            let Some((command, callers)) = command else {
-                _ = timeout_at(next_review, self.wake.notified()).await;
-                continue;
-            };
-            match group.propose_in_term(term, &command).await {
-                Ok(applied) => {
-                    committing.observe(now.elapsed());
-                    self.publish(applied, &command, callers, pulse_term);
-                }
-                Err(_) => sleep_until(next_review).await,
-            }
-        }
-    }
-
-    fn publish(
-        &self,
-        applied: Applied,
-        command: &Command,
-        callers: Vec<Option<Responder<Ask>>>,
-        term: u64,
-    ) {
-        if let Some(frame) = applied.frame {
-            for member in frame.admitted() {
-                self.with_leader(|leader, _| leader.note_joined(member, Instant::now()));
-            }
-            if let Some(node) = self.node() {
-                node.publish(frame);
-            }
-        }
-        let answered = callers.into_iter().zip(applied.answers).zip(&command.requests);
-        let epoch = self.ledger.lock().state().epoch;
-        let is_doubtful = self.ledger.lock().doubt().since().is_some();
-        let holds_writes = is_doubtful && self.ledger.lock().holds_writes();
-        for ((caller, answer), request) in answered {
-            let Some(caller) = caller else { continue };
-            let (leader, donor) = (self.host.address().clone(), self.donor(request));
-            let (now, basis) = (command.now, None);
-            caller.reply(Some(Reply {
-                answer,
-                leader,
-                term,
-                now,
-                donor,
-                epoch,
-                basis,
-                is_doubtful,
-                holds_writes,
-                ticket: None,
-            }));
-        }
-    }
-
-    /// The state grows with the cluster, and all of a new cluster's nodes want it at once. So most
-    /// get it from one with a lower id, and none hands out more than a few dozen copies.
-    fn donor(&self, request: &Request) -> Option<Address> {
-        let address = request.joiner()?;
-        let membership = self.ledger.lock().state().membership.clone();
-        let donor = NodeId(membership.node_at(address)?.id.0 / COPIES_BY_EACH);
-        let is_fit = donor.0 >= COPIES_BY_EACH && membership.is_live(donor);
-        membership.address(donor).filter(|_| is_fit).cloned()
     }
 }

@@ -43,8 +43,8 @@ impl Sequencer {
 
     /// `None` unless this node is a voter, and knows what it may have forgotten.
     pub(crate) fn note_settled(&self, epoch: Epoch) -> Option<Ground> {
-        let status = self.replica()?.status();
-        self.leases.lock().ground(epoch, &status, Instant::now())
+        let status = self.replica().map(|group| group.status());
+        self.leases.lock().ground(epoch, status.as_ref(), Instant::now())
     }
 
     /// Returns whether it has, as one of the promise's voters.

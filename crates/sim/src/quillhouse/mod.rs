@@ -13,7 +13,7 @@ use std::fmt;
 use std::time::Duration;
 
 use tributary_bench::quillhouse::{Data, Model, Query, WRITE_SHARE};
-use tributary_host::memory::Conditions;
+use tributary_host::memory::{Conditions, Stalls};
 
 use self::traffic::Traffic;
 use crate::{Fleet, Layout, Verdict};
@@ -56,6 +56,15 @@ pub struct Setting {
     /// How many milliseconds a message takes
     #[arg(long, default_value_t = 1)]
     pub delay: u64,
+    /// And up to so many more
+    #[arg(long, default_value_t = 0)]
+    pub jitter: u64,
+    /// The share of tasks that wait for a core when they are woken, for up to 10 ms
+    #[arg(long, default_value_t = 0.0)]
+    pub stalls: f64,
+    /// Have relays among more nodes than this
+    #[arg(long)]
+    pub flat_nodes: Option<usize>,
     /// Requests a second from each client, which sends one at a time
     #[arg(long, default_value_t = 25)]
     pub client_rate: usize,
@@ -80,8 +89,10 @@ impl Setting {
         let model = model.map_err(|error| error.to_string())?;
         let fleet = Fleet::start(self.seed, self.layout(&model)).await?;
         load::load(&fleet, &model.data).await?;
-        let delay = Duration::from_millis(self.delay);
-        fleet.network.set_conditions(Conditions { delay, ..Conditions::default() });
+        let [delay, jitter] = [self.delay, self.jitter].map(Duration::from_millis);
+        fleet.network.set_conditions(Conditions { delay, jitter, ..Conditions::default() });
+        let (probability, longest) = (self.stalls, Duration::from_millis(10));
+        fleet.network.set_stalls(Stalls { probability, longest, work: Duration::ZERO });
 
         let traffic = Traffic::new(self, &fleet, &model);
         traffic.run().await?;
@@ -105,6 +116,9 @@ impl Setting {
         if let Some(beat) = self.write_beat {
             layout.config.cluster.epochs.tick = Duration::from_millis(beat);
         }
+        if let Some(nodes) = self.flat_nodes {
+            layout.config.cluster.epochs.flat_nodes = nodes;
+        }
         layout.config.lookup_memory = self.storage_cache;
         layout.config.cluster.epochs.inline_bytes = 2048;
         layout
@@ -118,7 +132,7 @@ fn counters(fleet: &Fleet) -> BTreeMap<String, f64> {
         let text = node.host.metrics().render();
         let lines = text.lines().filter_map(|line| line.strip_prefix("tributary_"));
         for (name, count) in lines.filter_map(|line| line.rsplit_once(' ')) {
-            if name.contains("_total") || name.ends_with("_count") {
+            if name.contains("_total") || name.contains("_count") || name.contains("_sum") {
                 *sums.entry(name.to_owned()).or_default() += count.parse().unwrap_or(0.0);
             }
         }
@@ -173,7 +187,15 @@ impl Costs {
 impl fmt::Display for Costs {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for (name, count) in self.counters.iter().filter(|(_, count)| **count > 0.0) {
-            writeln!(f, "{:12.4} {name}", count / self.requests)?;
+            if !name.contains("_sum") {
+                write!(f, "{:12.4} {name}", count / self.requests)?;
+                match self.counters.get(&name.replace("_seconds_count", "_seconds_sum")) {
+                    Some(sum) if name.contains("_seconds_count") => {
+                        writeln!(f, ", of {:.1} ms", 1e3 * sum / count)?
+                    }
+                    _ => writeln!(f)?,
+                }
+            }
         }
         write!(
             f,

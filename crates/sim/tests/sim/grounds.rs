@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tributary_host::{Bug, Lane};
 use tributary_sim::{Connection, Fleet, Layout};
 
@@ -265,4 +265,33 @@ async fn every_leg_of_a_write_is_timed() {
             "{leg}: {millis}, {count}"
         );
     }
+}
+
+/// The root and one other voter settle a write. That voter restarts, and the third can ask only it.
+#[tokio::test(start_paused = true)]
+async fn a_voter_that_has_restarted_says_nothing_before_a_roll() {
+    let story = async |bug| {
+        let stage = stage(3, bug).await;
+        let (fleet, root) = (&stage.fleet, root(&stage.fleet));
+        let [forgetful, node] = [1, 2].map(|it| (root + it) % 3);
+        fleet.network.isolate(&fleet.address(node));
+        sleep(2000 * MS).await;
+        stage.on(root, WRITE).await;
+        fleet.kill(forgetful);
+        fleet.kill(root);
+        fleet.network.heal();
+        fleet.boot(forgetful);
+        stale_bounds(&stage, node).await
+    };
+    assert_needs(Bug::NewVoterAnswers, story).await;
+}
+
+/// For how many of its requests in four seconds the node finds a bound that lacks the stage's last write.
+async fn stale_bounds(stage: &Stage, node: usize) -> usize {
+    let (cluster, mut stale) = (stage.fleet.node(node).unwrap().cluster, 0);
+    for _ in 0..40 {
+        let (bound, ()) = tokio::join!(timeout(100 * MS, cluster.find_bound()), sleep(100 * MS));
+        stale += usize::from(matches!(bound, Ok(Ok(bound)) if bound < stage.epoch()));
+    }
+    stale
 }

@@ -16,6 +16,9 @@ async fn a_request_on_forty_nodes_costs_no_more_calls_and_bytes_than_it_did() {
         shards: None,
         write_beat: None,
         delay: 1,
+        jitter: 0,
+        stalls: 0.0,
+        flat_nodes: None,
         client_rate: 25,
         seed: 1,
     };

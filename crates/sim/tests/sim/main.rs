@@ -70,6 +70,7 @@ mod root_clocks;
 mod sameness;
 mod seeds;
 mod sequences;
+mod shapes;
 mod slices;
 mod snapshots;
 mod spares;

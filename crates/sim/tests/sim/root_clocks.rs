@@ -1,4 +1,4 @@
-//! Each node of a deep tree bounds the root's clock on both sides, although no two clocks agree.
+//! Each node of a large cluster bounds the root's clock on both sides, although no two clocks agree.
 
 use std::time::Duration;
 
@@ -8,6 +8,7 @@ use tributary_host::Bug;
 use tributary_host::memory::Conditions;
 use tributary_sim::{Fleet, Layout};
 
+use crate::histories::boot_all;
 use crate::leases::{assert_needs, outsider};
 use crate::mirrors::calls;
 use crate::pools::{MS, NETWORK, root, stage_with};
@@ -139,4 +140,29 @@ async fn a_crystal_that_runs_too_fast_gives_no_bounds_until_it_is_right_again() 
     assert!(stage.total(DISAGREEMENTS) > 0);
     fleet.network.set_clock_rates(&address, [0, 0]);
     assert_eq!(watch(fleet, root, 4000).await, (0, 0));
+}
+
+/// The voters go back to old disks. So the next root has a Raft term that was used before, on another clock.
+#[tokio::test(start_paused = true)]
+async fn no_word_and_no_reading_outlives_a_rebuild() {
+    let story = async |bug| {
+        let stage = stage(12, bug).await;
+        let fleet = &stage.fleet;
+        let seats = fleet.membership().unwrap().sequencer().replicas.clone();
+        let voters = Vec::from_iter(seats.into_iter().filter_map(|it| fleet.machine_of(it)));
+        let old = Vec::from_iter(voters.iter().map(|it| fleet.copy_disk(*it)));
+        for _ in 0..5 {
+            fleet.stop(root(fleet)).await;
+            boot_all(fleet).await;
+        }
+        busy(fleet, sleep(1000 * MS)).await;
+        let before = term(fleet, root(fleet));
+        voters.iter().zip(old).for_each(|(node, disk)| fleet.swap_disk(*node, disk));
+        boot_all(fleet).await;
+        let after = term(fleet, root(fleet));
+        assert!(after > before && (after as u32) < before as u32, "{before}, {after}");
+        let (wrong, missing) = watch(fleet, root(fleet), 1000).await;
+        wrong + missing + stage.total(DISAGREEMENTS) as usize
+    };
+    assert_needs(Bug::WordOutlivesRebuild, story).await;
 }

@@ -23,7 +23,7 @@ async fn stage(bug: Option<Bug>) -> Stage {
 }
 
 /// Writes overlap meanwhile, even while none settles, so that there are words.
-async fn busy<T>(fleet: &Fleet, story: impl Future<Output = T>) -> T {
+pub async fn busy<T>(fleet: &Fleet, story: impl Future<Output = T>) -> T {
     let node = bystanders(fleet)[0];
     let write = async |thread: u32| {
         sleep(5 * thread * MS).await;
@@ -40,7 +40,7 @@ async fn busy<T>(fleet: &Fleet, story: impl Future<Output = T>) -> T {
 
 /// Looks at every node in each millisecond of a busy story. Returns how often one would have read, or searched for
 /// a write, before an epoch that another took for released.
-async fn faults(fleet: &Fleet, story: impl Future) -> usize {
+pub async fn faults(fleet: &Fleet, story: impl Future) -> usize {
     let (faults, mut released) = (Cell::new(0), Epoch(0));
     let look = async {
         loop {
@@ -175,6 +175,24 @@ async fn cut_off(bug: Option<Bug>, spared: Option<Lane>) -> usize {
 #[tokio::test(start_paused = true)]
 async fn a_promise_ends() {
     assert_needs(Bug::PromiseNeverEnds, async |bug| cut_off(bug, None).await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_request_reads_the_clock_for_itself() {
+    let story = async |bug| {
+        let stage = stage(bug).await;
+        let (fleet, node) = (&stage.fleet, leaseless(&stage.fleet).await);
+        let cluster = fleet.node(node).unwrap().cluster;
+        let story = async {
+            sleep(1000 * MS).await;
+            cluster.find_bound().await.unwrap();
+            fleet.pause(node);
+            stage.on(root(fleet), WRITE).await;
+            usize::from(cluster.bound().is_some_and(|bound| bound < stage.epoch()))
+        };
+        busy(fleet, story).await
+    };
+    assert_needs(Bug::ClockBeforeRequest, story).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -97,7 +97,7 @@ pub struct Options {
     /// For each neighbour that stalls, the percentage of its time that it loses
     #[arg(long, value_name = "PERCENT,...", value_delimiter = ',', default_value = "73,40,40,33,33,20", value_parser = clap::value_parser!(u8).range(1..100))]
     losses: Vec<u8>,
-    /// Neighbours that never stall. With over 16 nodes in all, frames come through a relay
+    /// Neighbours that never stall. With over 16 nodes in all, epochs follow a schedule
     #[arg(long, value_name = "N", default_value_t = 5)]
     steady: u8,
     /// Nodes that hold the data
