@@ -43,3 +43,19 @@ Two more things slowed `COPY` on [many machines](scale.md).
 | --- | --- | --- |
 | **Every `COPY` began with a transaction over all shards**, since it could not yet know that it was large. | 1,000 shards: 16,000 rows a second. | The first rows wait until that is known. Not measured by itself. |
 | **A bulk load sent every row to every node.** With many shards a batch is small, so its rows rode in notices. We had blamed the clients, which in fact were idle. | 40 nodes: 17 MB/s of frames into each, and 250,000 rows a second while comments loaded. 1,000 nodes: the tree fell behind, hundreds were marked down, and `COPY` was refused. | An op says that it is part of a load, and its keys are only named. 40 local nodes: 89 MB of frames for each became 5.3. |
+
+## Forty servers waited for round trips
+
+Loading took [111 to 137 s](fifth-large-run.md) against about 23, with the servers 60% idle at first. One machine's log of that run has the answer. It loaded 17,000 threads a second, then 22,000 comments, and then 110,000 votes,
+on six connections. Whatever the table, that is 1.2 to 2 MB a second for each connection, or **one window of 256 KiB in each 0.13 to 0.2 s.**
+
+The window halved whenever a batch took over 200 ms to show. On forty servers a write of one row takes 100 ms, and 190 at p99. Three more things kept it at its least:
+
+- It halved for every slow batch, though all in flight had met the same wait.
+- Each `COPY` began at the least. The benchmark's are of 3 MB, which is over in a dozen round trips.
+- Such a `COPY` fills no shard's batch, so all go out at its end, and every load sent them in the order of the shards.
+
+Now the two legs count apart (`query/src/copy/window.rs`). A batch is slow if its shard takes 200 ms to store it, which is a real queue, or if it takes 600 ms to show. Beside other clients that stays 200.
+A load begins with the window of the node's last, and sends its fullest batch first.
+
+*The cause is inferred from those rates.* Processes that share a few cores cannot show it, since they are never idle.

@@ -12,6 +12,7 @@ use tributary_value::{AmbientCall, Expr, Row, Scope, SqlError, SqlResult, SqlSta
 use crate::ambient::{Ambience, Tape, clock};
 use crate::budget::{Budget, Holdings, NODE_BYTES};
 use crate::convoy::Convoys;
+use crate::copy::LastWindow;
 use crate::digest::Digester;
 use crate::exec::Shortlists;
 use crate::locks::{Locks, Moves};
@@ -34,6 +35,7 @@ struct EngineParts {
     moves: Arc<Moves>,
     shortlists: Shortlists,
     requested: Requested,
+    last_window: LastWindow,
     read_counters: ReadCounters,
     digester: OnceLock<Digester>,
     retries: Counter,
@@ -107,6 +109,7 @@ impl Engine {
             moves: Moves::serve(host.clone(), cluster.clone(), shards.clone()),
             read_counters: ReadCounters::new(host.metrics()),
             requested: Requested::default(),
+            last_window: LastWindow::default(),
             host,
             cluster,
             shards,
@@ -228,6 +231,10 @@ impl Engine {
 
     pub(crate) fn shards(&self) -> &Shards {
         &self.0.shards
+    }
+
+    pub(crate) fn last_window(&self) -> LastWindow {
+        self.0.last_window.clone()
     }
 
     pub(crate) fn requested(&self) -> &Requested {

@@ -4,7 +4,7 @@
 //! table with a `UNIQUE` a batch takes rows as they come, and commits through the sequencer.
 //!
 //! Beside caches or other clients, a shard is sent its next batch only once every node shows the last. Shards share
-//! their nodes' threads, so fewer get one at once while that is slow. Other clients' writes then wait behind little,
+//! their nodes' threads, so [fewer](super::window) get one at once while that is slow. Other clients' writes then wait behind little,
 //! and a load goes no faster than the caches can follow.
 //!
 //! Each batch also spends the node's budget for background work, and is smaller while that is.
@@ -29,6 +29,7 @@ use tributary_shard::{Commit, Held, OnDuplicate, Op, WriteError, Written};
 use tributary_value::{Row, SqlError, SqlResult, SqlState, key};
 
 use super::Fault;
+use super::window::{Trip, Window};
 use crate::engine::failed_op;
 use crate::scalar::row_size;
 use crate::write::Target;
@@ -42,15 +43,11 @@ const BUFFERED_BYTES: usize = 16 << 20;
 const IN_FLIGHT: usize = 64;
 /// With no other clients and no caches, a shard gets so many at once: one to apply, while the next is synced and the last is shown.
 const IDLE_DEPTH: usize = 3;
-/// Bounds the memory of one load, however many batches that is.
-const BYTES_IN_FLIGHT: usize = 8 * BATCH_BYTES;
 /// How long one batch may take, elections included.
 pub(super) const PATIENCE: Duration = Duration::from_secs(30);
 /// A refused batch is sent again for this long, which outlasts an election. Failing would lose the
 /// rest of the load.
 pub(super) const INSISTENCE: Duration = Duration::from_secs(10);
-/// If a batch takes longer than this to show, half as much is kept in flight.
-const PROMPT: Duration = Duration::from_millis(200);
 /// A load goes on after this long, even if its last batch does not show yet.
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
@@ -59,7 +56,12 @@ pub(super) fn cost(rows: usize, bytes: usize) -> Duration {
     Duration::from_nanos(20_000 * rows as u64 + 30 * bytes as u64)
 }
 
-type Reply = BoxFuture<'static, Option<Result<Written, Held>>>;
+fn has_clients(engine: &Engine) -> bool {
+    engine.host().stride(Chore::Load).is_some()
+}
+
+/// With when it came.
+type Reply = BoxFuture<'static, Option<(Result<Written, Held>, Instant)>>;
 
 #[derive(Default)]
 struct Batch {
@@ -93,8 +95,7 @@ pub(super) struct Loader {
     is_large: bool,
     buffered: usize,
     in_flight: VecDeque<(Batch, Reply)>,
-    /// How many bytes may be in flight.
-    window: usize,
+    window: Window,
     /// Between them, they cover every batch that has been answered.
     commits: Vec<Commit>,
     loaded: u64,
@@ -104,6 +105,7 @@ impl Loader {
     pub fn new(engine: Engine, catalog: Arc<Catalog>, target: Target) -> Self {
         let (open, in_flight, commits) = Default::default();
         Self {
+            window: Window::new(engine.last_window(), has_clients(&engine)),
             engine,
             catalog,
             target,
@@ -113,7 +115,6 @@ impl Loader {
             is_large: false,
             buffered: 0,
             in_flight,
-            window: BATCH_BYTES,
             commits,
             loaded: 0,
         }
@@ -161,8 +162,7 @@ impl Loader {
                 self.send(shard, context).await?;
                 stride = self.engine.host().stride(Chore::Load);
             } else if self.buffered >= BUFFERED_BYTES {
-                let fullest = self.open.iter().max_by_key(|(_, batch)| batch.bytes);
-                self.send(fullest.and_then(|(shard, _)| *shard), context).await?;
+                self.send(self.fullest().flatten(), context).await?;
             }
         }
         Ok(())
@@ -172,20 +172,24 @@ impl Loader {
         if let Some((head, _)) = self.head.take() {
             self.add(head, context).await?;
         }
-        while let Some(shard) = self.open.keys().next().copied() {
+        // In the order of the shards, loads that end together would all queue at the same few.
+        while let Some(shard) = self.fullest() {
             self.send(shard, context).await?;
         }
         Ok(())
     }
 
+    fn fullest(&self) -> Option<Option<ShardId>> {
+        self.open.iter().max_by_key(|(_, batch)| batch.bytes).map(|(shard, _)| *shard)
+    }
+
     fn has_room(&self, shard: Option<ShardId>) -> bool {
         let bytes: usize = self.in_flight.iter().map(|(batch, _)| batch.bytes).sum();
-        let has_clients = self.engine.host().stride(Chore::Load).is_some();
-        let is_idle = !has_clients && self.catalog.caches.is_empty();
+        let is_idle = !has_clients(&self.engine) && self.catalog.caches.is_empty();
         let most = if is_idle && shard.is_some() { IDLE_DEPTH } else { 1 };
         let is_free =
             self.in_flight.iter().filter(|(batch, _)| batch.shard == shard).count() < most;
-        is_free && self.in_flight.len() < IN_FLIGHT && bytes < self.window
+        is_free && self.in_flight.len() < IN_FLIGHT && bytes < self.window.bytes()
     }
 
     async fn send(
@@ -209,7 +213,8 @@ impl Loader {
         let mut ops = std::mem::take(&mut batch.ops);
         ops.iter_mut().for_each(|op| op.loading = self.sharded);
         if context.session.locks.as_ref().is_some_and(|it| it.locker.holds_any_for_session()) {
-            self.in_flight.push_back((batch, ready(Some(Err(Held(ops)))).boxed()));
+            self.in_flight
+                .push_back((batch, ready(Some((Err(Held(ops)), Instant::now()))).boxed()));
             return self.pace(context).await;
         }
         // It ends with the load, whose client may leave and start again by way of another node.
@@ -219,7 +224,7 @@ impl Loader {
             tokio::select! {
                 biased;
                 () = reply.closed() => {}
-                written = insist(&engine, &catalog, ops, end) => drop(reply.send(written)),
+                written = insist(&engine, &catalog, ops, end) => drop(reply.send((written, Instant::now()))),
             }
         });
         self.in_flight.push_back((batch, written.map(Result::ok).boxed()));
@@ -229,27 +234,31 @@ impl Loader {
     /// Waits until the oldest batch in flight shows, and fits the window to how long that took.
     async fn pace(&mut self, context: &mut Context<'_>) -> Result<(), Fault> {
         let sent = self.in_flight.front().and_then(|(batch, _)| batch.sent);
-        if let Some(commit) = self.receive(Some(context)).await? {
+        let (commit, stored) = self.receive(Some(context)).await?;
+        if let Some(commit) = commit {
             let (cluster, shards) = (self.engine.cluster(), self.engine.shards());
             let shown = async { cluster.wait_settled(shards.visible(commit).await).await };
             _ = timeout(LONGEST_PAUSE, shown).await;
         }
         context.deadline.allow(PATIENCE);
-        let is_slow = sent.is_some_and(|sent| sent.elapsed() > PROMPT);
-        let window = if is_slow { self.window / 2 } else { self.window + BATCH_BYTES / 2 };
-        self.window = window.clamp(BATCH_BYTES, BYTES_IN_FLIGHT);
+        if let Some((sent, stored)) = sent.zip(stored) {
+            let trip = Trip { sent, stored, shown: Instant::now() };
+            self.window.note(trip, has_clients(&self.engine));
+        }
         Ok(())
     }
 
     /// Waits for the oldest batch in flight. One that has met a lock is dropped, unless there is a `context` to wait in.
+    /// It also says when the shard answered.
     async fn receive(
         &mut self,
         context: Option<&mut Context<'_>>,
-    ) -> Result<Option<Commit>, Fault> {
-        let Some((batch, write)) = self.in_flight.pop_front() else { return Ok(None) };
+    ) -> Result<(Option<Commit>, Option<Instant>), Fault> {
+        let Some((batch, write)) = self.in_flight.pop_front() else { return Ok((None, None)) };
         let _shield = context.as_ref().map(|it| it.deadline).map(Deadline::shield);
         let unknown = Written { result: Err(WriteError::Unknown), commit: None };
-        let Written { result, commit } = match (write.await.unwrap_or(Ok(unknown)), context) {
+        let (written, answered) = write.await.unzip();
+        let Written { result, commit } = match (written.unwrap_or(Ok(unknown)), context) {
             (Ok(written), _) => written,
             (Err(held), Some(context)) => {
                 Box::pin(wait_and_send(
@@ -260,7 +269,7 @@ impl Loader {
                 ))
                 .await
             }
-            (Err(_), None) => return Ok(None),
+            (Err(_), None) => return Ok((None, answered)),
         };
         let commit = commit.filter(Commit::is_known);
         if let Some(commit) = commit.filter(|new| !self.commits.iter().any(|old| old.covers(new))) {
@@ -271,7 +280,7 @@ impl Loader {
             let line = failed_op(&error).and_then(|op| batch.lines.get(op)).copied();
             Fault { error: error.into(), line, column: None }
         })?;
-        Ok(commit)
+        Ok((commit, answered))
     }
 
     /// Waits for every batch in flight, and adds to `faults`. Once there is one, no lock is waited for.

@@ -9,6 +9,7 @@ mod lone;
 mod out;
 mod overflow;
 mod split;
+mod window;
 
 use std::sync::Arc;
 
@@ -24,6 +25,7 @@ use tributary_shard::Commit;
 use tributary_value::heap::{Account, Claim};
 use tributary_value::wire::Format;
 use tributary_value::{Expr, Meter, Row, Scope, SqlError, SqlResult, SqlState, Value, panics};
+pub(crate) use window::LastWindow;
 
 use crate::ambient::{Ambience, Draws, Tape, clock};
 use crate::scalar::row_size;
