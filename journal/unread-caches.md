@@ -1,7 +1,5 @@
 # What caches that nobody reads should cost
 
-Nothing here is built. It says why the obvious step was not taken, and what to build.
-
 ## The problem
 
 One table has 500 caches: 56 pairs of a key and an order, each for nine values of `status`. On three nodes an `INSERT` takes 3,133 µs of CPU, against 239 with ten of them and 185 with one. The aim is three times the cost of ten.
@@ -19,14 +17,23 @@ All are *reasoned* from those figures and from the planner.
 **Sharing a source among caches that differ in a constant cannot be enough.** A row gets as many entries as before, and each is derived three times, told to every node, and ingested three times.
 It can also do harm: two caches of rare states, such as `failed` and `pending`, would index every row where they now index a thousandth.
 
-The third would meet the aim, at about 560 µs. By itself it would make a cliff of its own, since the seventeenth cache of a table could have keys of a million rows. So it needs a second half:
+The third would meet the aim, at about 560 µs. By itself it would make a cliff of its own, since the seventeenth cache of a table could have keys of a million rows. So it has a second half.
 
-1. `plan/src/access.rs` takes the shared index where the table has many already, unless the cache's own source exists.
-2. A node counts the rows that such a cache's fills read and do not show. Once they would have paid for a backfill, it adds the cache's own source.
-3. Only when that is published is the cache planned again. Until then it must go on with the old plan, or its reads would scan the table.
+A fourth was reasoned away: to let an unread cache's index lapse, and build it again at the next read. That read would scan the whole table, and so would all others until the build ended.
 
-The last step needs the catalog to hold a source that no plan reads yet, as it holds the spare of an index.
+## What was built
 
-## To measure first
+1. Once a table has 16 indexes, a scan whose key one of them has reads any index of that key that has no filter and the columns that it needs (`plan/src/sharing.rs`). If there is none, one is added with every column that the table's indexes read.
+   So a body or a counter that no cache shows stays out of it. A key has two such at most.
+2. A node that has read such a cache adds its own sources to the catalog (`gateway/src/session/parting.rs`).
+3. Once they are published, it plans the cache again, under a new id. Watches follow it by name.
 
-The split between filters and entries: 500 caches whose constants match no row give the first alone. [One label for all indexes that are in step](many-tables.md#what-still-grows) would remove part of it.
+Nothing new is stored. A source that no plan reads yet is simply in the catalog, and if other DDL drops it as unused, it is added again. Whether a cache shares is told by planning it without sharing, once on each node that reads it.
+
+*First plan:* to count the rows that fills read in vain, until they had paid for a backfill. But one read of a huge key can already take seconds, and an application that reads all its caches is no worse off than before. So the first read decides.
+
+## What is left
+
+- A cache that was read once keeps its index for good.
+- Totals, rankings by them, lookups of a key's first row, rival join orders and sliding periods never share.
+- In front of a PostgreSQL nothing shares, since most caches there are made because they are read.

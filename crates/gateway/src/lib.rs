@@ -163,6 +163,7 @@ impl Gateway {
             Follow::start(host.clone(), cluster.clone(), shards.clone(), config.spools.clone());
         session::SessionClock::serve(&host);
         host.spawn(session::renew_older_plans(cluster.clone()));
+        host.spawn(session::part_read_caches(cluster.clone(), views.clone()));
         let shared = Arc::new(Shared {
             engine: Engine::new(host.clone(), cluster.clone(), shards.clone()),
             relaying: relay::Relaying::new(

@@ -10,6 +10,7 @@ use tributary_schema::{
 use tributary_value::{Comparison, Direction, Expr, Function, PatternOp, TextOp, Type, Value};
 
 use crate::logic::*;
+use crate::sharing::{self, Shared};
 
 /// A scan whose key and bounds are still over variables.
 pub struct Access {
@@ -24,6 +25,7 @@ pub struct Access {
 pub struct Sources<'a> {
     catalog: &'a mut Catalog,
     used: BTreeSet<SourceId>,
+    pub may_share: bool,
 }
 
 /// A stored relation's conditions, sorted by what a source can do with them.
@@ -39,7 +41,7 @@ pub struct Conditions {
 
 impl<'a> Sources<'a> {
     pub fn new(catalog: &'a mut Catalog) -> Self {
-        Self { catalog, used: BTreeSet::new() }
+        Self { catalog, used: BTreeSet::new(), may_share: false }
     }
 
     pub fn into_used(self) -> Vec<SourceId> {
@@ -84,6 +86,37 @@ impl<'a> Sources<'a> {
         let windowed = order.is_some() && !wanted.is_empty();
         let scan = Scan { source, key, least, greatest, windowed };
         Access { scan, layout, residual: conditions.residual }
+    }
+
+    /// A scan of whole keys of an index that [others read too](sharing), unless it should have its own.
+    pub fn shared_access(
+        &mut self,
+        stored: &Stored,
+        needed: &Vars,
+        order: Option<&[SortKey]>,
+    ) -> Option<Access> {
+        if !self.may_share {
+            return None;
+        }
+        let own = Sources::new(&mut self.catalog.clone()).access(stored, needed, order).scan;
+        let (vars, mut conditions) = (stored.vars(), Conditions::of(stored));
+        let mut residual = std::mem::take(&mut conditions.filter);
+        residual.append(&mut conditions.residual);
+        // The ranking sorts by variables that are needed, so those are among these.
+        let read = needed | &mentions(&residual);
+        let needed = (0..vars.len()).filter(|at| read.contains(&vars[*at])).collect();
+        let definition = match sharing::in_place_of(&own.source.definition, &needed, self.catalog)?
+        {
+            Shared::Known(definition) => definition,
+            Shared::New(columns) => {
+                let layout = Vec::from_iter(columns.into_iter().map(|at| vars[at]));
+                self.rows(stored, &conditions, &conditions.complete_order(stored, &[]), &layout)
+            }
+        };
+        let layout = definition.columns.iter().flat_map(Expr::columns).map(|at| vars[at]).collect();
+        let source = self.intern(definition);
+        let scan = Scan { source, key: own.key, least: None, greatest: None, windowed: false };
+        Some(Access { scan, layout, residual })
     }
 
     fn intern(&mut self, definition: Definition) -> Arc<Source> {

@@ -1,6 +1,6 @@
 //! What a plan reads beyond its answer, as far as its shape shows. There are no statistics.
 
-use tributary_schema::{Cache, Catalog, Input, Operator, Scan};
+use tributary_schema::{Cache, Catalog, Input, Operator, Plan, Scan};
 use tributary_value::Expr;
 
 /// A scan whose rows are many more than those that come out. The worse come later.
@@ -30,6 +30,13 @@ pub fn excess(catalog: &Catalog, cache: &Cache) -> Option<Excess> {
         }
     };
     scans.into_iter().filter_map(excess).max()
+}
+
+/// Those of the way that a fill takes first.
+pub(crate) fn scans(plan: &Plan) -> Vec<&Scan> {
+    let mut scans = Vec::new();
+    gather(&plan.body, false, &mut scans);
+    scans.into_iter().map(|(scan, _)| scan).collect()
 }
 
 /// Each scan, and whether anything between it and the answer leaves rows out or sums them up.
@@ -67,10 +74,7 @@ fn table_name(catalog: &Catalog, input: Input) -> String {
 
 /// A name that says where the plan starts, such as `totals_of_votes_by_post_id`.
 pub fn describe(catalog: &Catalog, cache: &Cache) -> String {
-    let mut scans = Vec::new();
-    gather(&cache.plan.body, false, &mut scans);
-    let Some(scan) = scans.iter().map(|(scan, _)| *scan).chain(&cache.plan.decorations).next()
-    else {
+    let Some(scan) = scans(&cache.plan).into_iter().chain(&cache.plan.decorations).next() else {
         return "constants".into();
     };
     let definition = &scan.source.definition;

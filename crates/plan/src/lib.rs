@@ -14,7 +14,7 @@
 //! 3. [`lower`] builds the operators, and [`access`] picks the source behind each scan.
 //!
 //! The aim is that a fill asks one shard for each key, and costs in proportion to its answer.
-//! Equal sources are shared between caches.
+//! Equal sources are shared between caches, and on a table with many indexes [others are too](sharing).
 
 mod access;
 mod arrange;
@@ -34,6 +34,7 @@ mod ranks;
 mod regroup;
 mod rename;
 mod rivals;
+mod sharing;
 mod spelling;
 mod split;
 mod spread;
@@ -51,31 +52,49 @@ use tributary_value::{SqlError, SqlResult, SqlState};
 
 pub use explain::{Explained, explain, outline};
 pub use footprint::{Excess, describe, excess};
+pub use sharing::{may_be_sharing, own_indexes};
 
 /// Other DDL waits meanwhile, and no plan of anything like this size could be stored.
 const LIMITS: Limits = Limits { nodes: 1 << 29, bytes: 256 << 20 };
 
 /// The catalog with a new cache for `query`, and the sources that it needs.
 pub fn create_cache(catalog: &Catalog, name: &str, sql: &str, query: Query) -> SqlResult<Catalog> {
+    create(catalog, (name, sql, query), false)
+}
+
+/// The same, but it may [share an index](sharing) until someone gives it [its own](own_indexes).
+pub fn create_sharing_cache(
+    catalog: &Catalog,
+    name: &str,
+    sql: &str,
+    query: Query,
+) -> SqlResult<Catalog> {
+    create(catalog, (name, sql, query), true)
+}
+
+/// A cache's name, text and query.
+type Wanted<'a> = (&'a str, &'a str, Query);
+
+fn create(catalog: &Catalog, wanted: Wanted, may_share: bool) -> SqlResult<Catalog> {
+    let name = wanted.0;
     if catalog.cache_named(name).is_some() {
         let message = format!("cache \"{name}\" already exists");
         return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, message));
     }
-    planning::within(LIMITS, || add_cache(catalog, name, sql, query, clock::Translated::of))
+    planning::within(LIMITS, || add_cache(catalog, wanted, may_share, clock::Translated::of))
 }
 
 /// The same for a cache that some release has accepted. If it may no longer slide, each time is a key of its own.
 pub fn restore_cache(catalog: &Catalog, name: &str, sql: &str, query: Query) -> SqlResult<Catalog> {
     planning::within(LIMITS, || {
-        add_cache(catalog, name, sql, query, clock::Translated::sliding_or_not)
+        add_cache(catalog, (name, sql, query), false, clock::Translated::sliding_or_not)
     })
 }
 
 fn add_cache(
     catalog: &Catalog,
-    name: &str,
-    sql: &str,
-    query: Query,
+    (name, sql, query): Wanted,
+    may_share: bool,
     translate: fn(&Catalog, &Query) -> SqlResult<clock::Translated>,
 ) -> SqlResult<Catalog> {
     let translated = translate(catalog, &query)?;
@@ -84,6 +103,7 @@ fn add_cache(
         catalog.doubts.planned_by = tributary_schema::PLANNER;
     }
     let mut sources = access::Sources::new(&mut catalog);
+    sources.may_share = may_share;
     let (plan, clock) = translated.lower(&mut sources);
     let sources = sources.into_used();
     let id = CacheId(catalog.next_id());
@@ -94,12 +114,17 @@ fn add_cache(
 
 /// The catalog with `cache` made again, if that gives it another plan. The sources that both read stay.
 pub fn plan_again(catalog: &Catalog, cache: &Cache) -> SqlResult<Option<Catalog>> {
-    let mut without = catalog.clone();
-    without.caches.remove(&cache.id);
-    let mut next = restore_cache(&without, &cache.name, &cache.sql, cache.query.clone())?;
+    let mut next = made_again(catalog, cache)?;
     next.drop_unused_sources();
     let differs = |new: &Cache| new.plan != cache.plan || new.clock != cache.clock;
     Ok(next.cache_named(&cache.name).is_some_and(|new| differs(new)).then_some(next))
+}
+
+/// The sources that only its old plan read are still there.
+fn made_again(catalog: &Catalog, cache: &Cache) -> SqlResult<Catalog> {
+    let mut without = catalog.clone();
+    without.caches.remove(&cache.id);
+    restore_cache(&without, &cache.name, &cache.sql, cache.query.clone())
 }
 
 /// The catalog without a cache, and without the sources that only it read.

@@ -163,7 +163,10 @@ impl Lowering<'_, '_> {
             }
             Some(both) => {
                 self.branches -= 1;
+                // A fill tells which is the cheaper by their windows.
+                let may_share = std::mem::take(&mut self.sources.may_share);
                 let [first, second] = both.map(|steps| self.steps(steps, needed, env));
+                self.sources.may_share = may_share;
                 let ways = [first.operator, second.laid_out_as(&first.layout)];
                 Lowered { operator: Operator::Either(Box::new(ways)), layout: first.layout }
             }
@@ -294,7 +297,8 @@ impl Lowering<'_, '_> {
                 Lowered { operator: self.derived(form, vars.len(), env), layout: vars }
             }
             Relation::Stored(stored) => {
-                let access = self.sources.access(&stored, needed, order);
+                let shared = self.sources.shared_access(&stored, needed, order);
+                let access = shared.unwrap_or_else(|| self.sources.access(&stored, needed, order));
                 let operator = Operator::Scan(resolve_scan(access.scan, &[], env));
                 Lowered { operator, layout: access.layout }.narrow(access.residual, needed, env)
             }

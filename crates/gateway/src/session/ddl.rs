@@ -395,7 +395,7 @@ impl Definer<'_> {
             let exists = if_not_exists && catalog.cache_named(&name).is_some();
             let next = match exists {
                 true => catalog.clone(),
-                false => tributary_plan::create_cache(catalog, &name, &sql, query)?,
+                false => tributary_plan::create_sharing_cache(catalog, &name, &sql, query)?,
             };
             let cache = Arc::clone(next.cache_named(&name).expect("it exists by now"));
             Ok((next, (cache, exists)))

@@ -83,6 +83,7 @@ impl Translated {
 
     pub fn lower(self, sources: &mut Sources) -> (Plan, Clock) {
         let Self { exact, arguments, mut times, readings, spanned } = self;
+        sources.may_share &= spanned.is_none();
         let plan = lower(sources, exact, arguments, &times);
         let sliding = spanned.map(|Spanned { held, bounds, moving, finish }| {
             let cap = arguments + 2 * bounds.len();

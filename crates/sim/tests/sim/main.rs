@@ -71,6 +71,7 @@ mod sameness;
 mod seeds;
 mod sequences;
 mod shapes;
+mod sharing;
 mod slices;
 mod snapshots;
 mod spares;
