@@ -30,7 +30,7 @@ All but the last were only reasoned.
 - **Outcomes are stored one at a time,** first those that somebody waits for. Readers add the others as they add any committed prepare.
 - **An index ingests about a mebibyte at a time.** What it has yet to take is a debt, as after an outage. Debts used to refuse their keys. Now a lookup pulls them for itself, which is cheap since the log is indexed.
 - **A mirror takes a roster in slices of hashes.** It used to pull it whole, give up after 200 ms, and drop all that it had.
-- **Beside other clients, each of these steps is followed by a rest as long as itself.** The write holds locks, so it does not go by a budget that could stretch it further.
+- **Beside other clients, each of these steps is followed by a rest at least as long as itself.** The write holds locks, so it does not go by a budget that could stretch it further.
 
 It costs something. Sources are derived twice, since other writes come between a round and its outcome. Writes that do meet its locks wait longer than they did.
 
@@ -74,10 +74,43 @@ With 250,000 rows, a third of the cores went to pulling the changes of two ranki
 
 What remained, with 50,000 rows, was applying (22%, half of it outcomes) and compaction (16%), beside workers that read every changed result again (51%). The check still fails: three bad seconds in each of two runs on three nodes, on an overloaded machine.
 
+## Twelve seconds after it showed
+
+A scenario of 44 s hid the worst of it: beside traffic an `UPDATE` of 250,000 rows takes longer than that to show. Drafted inside `BEGIN`, and committed beside 26,000 requests a second on three one-core nodes,
+it then had **twelve bad seconds, and was not over when the run ended.** Profiles of that moment found a chain:
+
+1. Ingestion measured its first portion by listing the log back to the first round. The list had been released long before, so that read 375 MB from the store, on the one thread that makes pulls.
+2. A slice of the feed's mirror waited behind it for over 200 ms, so the mirror was thrown away. It could not be seeded while the index had debts.
+3. Each feed then rolled its 50 authors over 125 rounds, at some 40 times its usual cost. That starved the ingestion which would have ended it.
+
+| change, each on top of those before | the mirror takes it in | bad seconds when it shows |
+| --- | --- | --- |
+| none | lost | 12 and more |
+| a round's size comes from its outline; a slice may take 2 s; **a fill waits for a mirror that is taking a large write,** for a second at most | 2.0 to 4.2 s | 6 |
+| a pull that the local replica is making is not hedged; a pull of over 32,768 changes by name only names them; outcomes and ingestion first rest 10 ms for each round | 0.5 to 0.7 s | **1** |
+
+Each is one run, and the last had its data in memory, since the disk was full. In the second, a third of the workers' time went to answering other nodes' hedges of pulls that those were making themselves.
+With 50,000 rows the mirror takes 0.1 s.
+
+Two more causes belonged to the rounds themselves:
+
+- **The statement hurried its own outcomes.** `WHERE id <= 50000` has an ordering of the primary key built, and a source that was not ready counted as waiting for every round. So they were stored with no rests.
+- **Half of the time is too much for a node that also compacts.** A rest now goes on while the node's requests queue for over a millisecond, up to five times its step.
+
+| tried or reasoned | |
+| --- | --- |
+| rounds of 1,024 rows | Writes' p50 meanwhile was 30 to 50 ms against 40 to 80, with much the same p99. Every lookup after the commit has twice the rounds to search. Not kept. |
+| one index over all of a write's rounds | The search was a quarter of a rolled fill, so the rest would still have saturated the cores. *Reasoned.* The filter got a second bit instead. |
+| the mirror takes a key when a fill first wants it | Feeds want 40% of the authors within a second, so little is put off. *Reasoned.* |
+| the mirror prepares its blocks before the commit | The only way to no stall at all. It doubles the mirror, and each ordinary change would go to both. *Reasoned.* |
+
+**So the stall is now the mirror's time: about 2 µs for each row, on every node.** At a million rows on one-core nodes, it would outlast the fills' patience.
+
 ## What is left
 
-- **Not tried:** rounds of 1,024 rows, and rests five times as long for outcomes that nobody waits for (`Rounds::note_reply`). That is the next thing to time.
-- **Not measured:** more than 50,000 rows beside load, a large `DELETE` or `INSERT`, and one key's rows. Tests in simulated time show only that those are right.
+- Once, an `UPDATE` of 250,000 rows failed with "a node is overloaded" while it was still reading. The nodes had just been restarted in the middle of another's outcomes. One refused read ends a statement, however long it has run.
+- After such a restart the rounds are not on the shelf, and the site had eleven bad seconds. That was before the changes above, and was not run again.
+- **Not measured:** a large `DELETE` or `INSERT`, and one key's rows. Tests in simulated time show only that those are right.
 - The history check makes no write large enough to have rounds. The simulator divides small ones, and must catch `RoundsCommitApart`.
 - **Rows of one shard hash are still one entry.** Their sources depend on each other, so a later round would have to see the earlier ones.
 - The limit of 96 MiB was the gateway's memory: see [spools](spools.md).

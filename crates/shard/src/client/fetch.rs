@@ -284,6 +284,11 @@ impl Search<'_> {
             inquiry.asked.push(node);
             inquiry.working.push(node);
             inquiry.due = now + patience.hedge * inquiry.working.len().pow(2) as u32;
+            // A pull is slow here because it is large, and every other replica has the same to make for its own node.
+            let is_upkeep = self.class == ReadClass::Maintenance && inquiry.question.is_pull();
+            if is_upkeep && node == fetcher.cluster.node_id() {
+                inquiry.due = inquiry.due.max(now + patience.total / 2);
+            }
             match messages.iter_mut().find(|(to, _)| *to == node) {
                 Some((_, inquiries)) => inquiries.push(index),
                 None => messages.push((node, vec![index])),

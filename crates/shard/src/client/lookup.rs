@@ -239,6 +239,12 @@ impl Lookup<'_> {
             mirrors.note_demand(*source, ranges.len() as u64);
         }
         let Some(mirror) = mirrors.of(*source) else { return self.route(ranges).await };
+        if self.class == ReadClass::Fill && mirror.is_catching_up_with(self.epoch) {
+            if !self.may_call {
+                return Err(ReadError::Unavailable);
+            }
+            Box::pin(mirrors.let_catch_up(&mirror, self.epoch)).await;
+        }
         let mut probed = Prober { fetcher, mirrors }.probe(&mirror, self.epoch, ranges, self.class);
         self.bring_to_epoch(*source, ranges, &mut probed).await?;
         if !probed.open.is_empty() {

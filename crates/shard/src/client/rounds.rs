@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use tokio::time::{Instant, sleep_until};
 use tributary_epoch::{Membership, Naming, NodeId, ShardId, TransactionId};
 use tributary_host::{Chore, Host};
 
@@ -24,6 +25,16 @@ const WIDEST: usize = 64;
 /// With nobody to go between them, rounds that are read from the disk are so many times larger.
 const IDLE_FACTOR: usize = 4;
 
+/// A rest goes on while requests wait this long for a worker, on average.
+const QUEUEING: Duration = Duration::from_millis(1);
+/// But for no more than so many times as long as its step took.
+const LONGEST_REST: u32 = 5;
+/// About what mirrors and results take over one round's changes, and the most that is allowed for all.
+const SHOWING: Duration = Duration::from_millis(10);
+const LONGEST_SHOWING: Duration = Duration::from_secs(2);
+/// Between two looks at that wait, which is measured ten times a second.
+const LOOK_AGAIN: Duration = Duration::from_millis(20);
+
 /// How many narrow rows an op of so many bytes counts as.
 pub(super) fn weight_of(bytes: usize) -> usize {
     1 + bytes / ROW_BYTES
@@ -34,11 +45,49 @@ fn has_others(host: &Host) -> bool {
     host.stride(Chore::Load).is_some()
 }
 
-/// How long to leave the replicas alone after they `took` so long over a round. Beside other clients a large write has
-/// half of the time, so that they get the CPU and no follower falls behind. It holds locks, so it does not go by the
-/// node's budget, which could give it less.
-pub(crate) fn rest_after(host: &Host, took: Duration) -> Duration {
-    if has_others(host) { took } else { Duration::ZERO }
+/// Leaves the replicas alone after one step of a large write. Beside other clients the write has at most half of the
+/// time, so that no follower falls behind, and less until this node has worked off their requests. It holds locks, so
+/// it does not go by the node's budget, which one slow node of many can keep at its least.
+#[derive(Clone, Copy)]
+pub(crate) struct Rest {
+    least: Instant,
+    most: Instant,
+}
+
+impl Rest {
+    /// It begins now, after a step that `took` so long.
+    pub fn after(host: &Host, took: Duration) -> Self {
+        let (now, took) = (Instant::now(), if has_others(host) { took } else { Duration::ZERO });
+        Self { least: now + took, most: now + took * LONGEST_REST }
+    }
+
+    /// For when a write of so many `rounds` has just been committed. Each node's mirrors and results are taking it
+    /// then, and readers wait for those, while they do without its outcomes and indexes.
+    pub fn after_commit(host: &Host, rounds: usize) -> Self {
+        Self::after(host, SHOWING * rounds as u32).at_most(LONGEST_SHOWING)
+    }
+
+    pub fn at_most(self, time: Duration) -> Self {
+        let end = Instant::now() + time;
+        Self { least: self.least.min(end), most: self.most.min(end) }
+    }
+
+    /// When to ask again, unless it is over.
+    pub fn lasts_until(self, host: &Host) -> Option<Instant> {
+        let now = Instant::now();
+        let is_queueing = || host.traffic().queueing.is_some_and(|it| it > QUEUEING);
+        match () {
+            () if now < self.least => Some(self.least),
+            () if now < self.most && is_queueing() => Some(self.most.min(now + LOOK_AGAIN)),
+            () => None,
+        }
+    }
+
+    pub async fn take(self, host: &Host) {
+        while let Some(until) = self.lasts_until(host) {
+            sleep_until(until).await;
+        }
+    }
 }
 
 fn most_on_a_node(membership: &Membership, shards: &BTreeMap<ShardId, usize>) -> usize {

@@ -299,7 +299,7 @@ impl Spanning<'_> {
             if has_failed && poll.is_explained() {
                 return;
             } else if let Some(began) = last_began {
-                sleep(self.rest(transaction, Instant::now() - began, rounds.len() - round)).await;
+                self.rest(transaction, Instant::now() - began, rounds.len() - round).await;
             }
             last_began = Some(Instant::now());
             let first = self.parts.partition_point(|part| part.round < round);
@@ -319,13 +319,13 @@ impl Spanning<'_> {
         }
     }
 
-    /// How long to wait before the `next` of so many rounds that are `left`, when one `took` so long. Only time is
+    /// Waits before the `next` of so many rounds that are `left`, when one `took` so long. Only time is
     /// used that the attempt has to spare.
-    fn rest(&self, next: &Transaction, took: Duration, left: usize) -> Duration {
+    async fn rest(&self, next: &Transaction, took: Duration, left: usize) {
         let time =
             Duration::from_millis(next.deadline.0.saturating_sub(self.leaders.cluster.now().0));
-        rounds::rest_after(&self.leaders.host, took)
-            .min((time / (2 * left as u32)).saturating_sub(took))
+        let (host, spare) = (&self.leaders.host, (time / (2 * left as u32)).saturating_sub(took));
+        rounds::Rest::after(host, took).at_most(spare).take(host).await;
     }
 
     async fn canvass(

@@ -23,6 +23,7 @@ const PROMPT_CHANGES: usize = 4096;
 /// And naming so many keys.
 const PROMPT_KEYS: usize = 64 << 10;
 /// An answer with more changes than the first is [abridged](Abridged) by the keys that have more than the second.
+/// If it is of named keys, and that is not enough, it is abridged by all.
 const MOST_UNABRIDGED: (usize, usize) = (32 << 10, 512);
 /// Of further rounds than so many bytes of them, a pull keeps only what it was asked for.
 const HELD_BYTES: usize = 256 << 20;
@@ -79,7 +80,7 @@ impl Reader {
                     need_thread()?;
                 }
             }
-            let (left_out, mut count) = (take_out_crowded(&mut found), 0);
+            let (left_out, mut count) = (take_out_crowded(&mut found, selection), 0);
             found.iter().try_for_each(|(_, changes)| self.count(*changes, &mut count))?;
             let changes = report::net(found.into_iter().map(|it| it.1).collect(), &status.catalog);
             Ok(Abridged { changes: changes.ok_or(ReadFailure::Gone)?, left_out })
@@ -237,7 +238,7 @@ impl Reader {
 }
 
 /// Returns the names of the keys that an [`Abridged`] answer leaves out, in order.
-fn take_out_crowded(found: &mut Vec<(KeyHash, KeyChangesRef)>) -> Vec<Name> {
+fn take_out_crowded(found: &mut Vec<(KeyHash, KeyChangesRef)>, selection: &Selection) -> Vec<Name> {
     let (in_all, of_one) = MOST_UNABRIDGED;
     if found.iter().map(|(_, it)| it.changes().len()).sum::<usize>() <= in_all {
         return Vec::new();
@@ -246,7 +247,10 @@ fn take_out_crowded(found: &mut Vec<(KeyHash, KeyChangesRef)>) -> Vec<Name> {
     for (hash, it) in &*found {
         *counts.entry((it.source, *hash)).or_default() += it.changes().len();
     }
-    counts.retain(|_, count| *count > of_one);
+    let rest: usize = counts.values().filter(|count| **count <= of_one).sum();
+    if rest <= in_all || matches!(selection, Selection::Hashes { .. }) {
+        counts.retain(|_, count| *count > of_one);
+    }
     found.retain(|(hash, it)| !counts.contains_key(&(it.source, *hash)));
     let mut names = Vec::from_iter(counts.into_keys());
     names.sort_unstable();

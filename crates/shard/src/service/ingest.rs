@@ -23,7 +23,7 @@ use tributary_schema::{KeyHash, SourceId, SourceKind};
 
 use super::{Context, spares};
 use crate::client::changes::{Mention, mentions};
-use crate::client::rounds::rest_after;
+use crate::client::rounds::Rest;
 use crate::client::{Trail, changes};
 use crate::messages::encoded_size;
 use crate::{Command, Debt, Ingest, KeyChanges, Progress, ReadError, Selection};
@@ -92,6 +92,8 @@ struct News {
     trail: Trail,
     /// `None` if any key may have changed.
     keys: Option<BTreeSet<KeyHash>>,
+    /// The most that one frame has committed, of those with too many keys to give each a notice.
+    most_prepares: usize,
 }
 
 /// What could be had from one shard.
@@ -241,14 +243,14 @@ impl Ingester {
             return pauses;
         }
         let (before, began) = (self.context.reader.status(), Instant::now());
-        let is_in_steps = ingests.iter().any(|it| !it.owed.is_empty());
+        let is_published = |id| indexes.iter().any(|index| index.source == id && index.published);
+        let is_in_steps = ingests.iter().any(|it| !it.owed.is_empty() && is_published(it.source));
         let mut logged = true;
         for entry in entries(ingests) {
             logged = logged && self.log(entry).await;
         }
         if is_in_steps {
-            pauses.published =
-                pauses.published.max(rest_after(&self.context.host, began.elapsed()));
+            Rest::after(&self.context.host, began.elapsed()).take(&self.context.host).await;
         }
         // The machine turns a batch down if the index owes too much already.
         let (old, new) = (&before.sources, &self.context.reader.status().sources);
@@ -270,6 +272,11 @@ impl Ingester {
         let Ok(Gleaning { through, mut findings, .. }) = self.survey(indexes, settled).await else {
             return indexes.iter().map(|_| Err(PastRetention)).collect();
         };
+        let news = findings.values().flat_map(|it| it.news.values());
+        let rounds = news.map(|it| it.most_prepares).max();
+        if let Some(rounds @ 2..) = rounds {
+            Rest::after_commit(&self.context.host, rounds).take(&self.context.host).await;
+        }
         let bare = |index: &Ingesting| Ingest {
             source: index.source,
             after: index.progress.label,
@@ -469,7 +476,7 @@ fn joined(mut debt: Debt, later: &Debt) -> Debt {
 impl News {
     /// What is owed if it cannot be taken, and its changes if they all rode inline.
     fn into_debt(self) -> (Debt, Option<Vec<KeyChanges>>) {
-        let News { first, trail: Trail { span, inline }, keys } = self;
+        let News { first, trail: Trail { span, inline }, keys, .. } = self;
         (Debt { epoch: first, span, keys: keys.map(Vec::from_iter) }, inline)
     }
 }
@@ -501,11 +508,15 @@ impl Findings {
             first: epoch,
             trail: Trail::before(span),
             keys: Some(BTreeSet::new()),
+            most_prepares: 0,
         });
         self.weight += if hash.is_some() { 1 } else { BULK_WEIGHT };
         match (hash, &mut news.keys) {
             (Some(hash), Some(keys)) if keys.len() < MAX_DEBT_KEYS => _ = keys.insert(hash),
             _ => news.keys = None,
+        }
+        if hash.is_none() {
+            news.most_prepares = news.most_prepares.max(span.prepares.len());
         }
         news.trail.extend(span, body, None);
     }

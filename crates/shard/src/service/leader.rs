@@ -392,13 +392,15 @@ impl<'a> Leader<'a> {
                 self.locking.tell(Input::Committed(epoch));
             }
         }
-        let catalog = self.catalog.version;
-        for later in outcomes.extract_if(.., |it| self.rounds.put_off(it, catalog)) {
+        let (catalog, host) = (self.catalog.version, &self.context.host);
+        for later in outcomes.extract_if(.., |it| self.rounds.put_off(it, catalog, host)) {
             self.queue.note_decided(later.transaction);
         }
-        // A split waits for all prepares, and a new source for the earlier ones.
-        let are_awaited = self.order.is_some() || !status.unready.is_empty();
-        outcomes.extend(self.rounds.next(catalog, |it| are_awaited || self.queue.waits_for(it)));
+        // A split waits for all prepares, and refuses others meanwhile. A new source only becomes ready later.
+        let are_awaited = self.order.is_some();
+        outcomes.extend(
+            self.rounds.next((catalog, host), |it| are_awaited || self.queue.waits_for(it)),
+        );
         if outcomes.is_empty() {
             return;
         }
@@ -542,7 +544,7 @@ impl<'a> Leader<'a> {
         let reported = self.report();
         self.reporter.note_unanswered(self.proposals.len());
         let mut due = self.locking.next_tick().map_or(self.next_trim, |it| it.min(self.next_trim));
-        due = self.rounds.due().map_or(due, |it| it.min(due));
+        due = self.rounds.due(&self.context.host).map_or(due, |it| it.min(due));
         if self.remiss || self.queue.len() > 0 {
             due = due.min(Instant::now() + TICK);
         }

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use tributary_epoch::{Outcome, Position, Unresolved};
 use tributary_host::Host;
 
-use crate::client::rounds::rest_after;
+use crate::client::rounds::Rest;
 
 #[derive(Default)]
 pub(super) struct Rounds {
@@ -21,16 +21,17 @@ pub(super) struct Rounds {
     catalog: u64,
     /// The one whose outcome is proposed, and since when.
     proposed: Option<(Position, Instant)>,
-    /// When the rest after the last one ends.
-    rested: Option<Instant>,
+    /// Before the next.
+    rest: Option<Rest>,
 }
 
 impl Rounds {
     /// Keeps an outcome for later, and says so, if it is one that takes long to store.
-    pub fn put_off(&mut self, it: &Unresolved, catalog: u64) -> bool {
+    pub fn put_off(&mut self, it: &Unresolved, catalog: u64, host: &Host) -> bool {
         let is_long = it.transaction.is_round() && it.outcome != Outcome::Aborted;
-        if self.put_off.is_empty() {
-            self.catalog = catalog;
+        if is_long && self.put_off.is_empty() {
+            let rest = Rest::after_commit(host, it.transaction.rounds().len());
+            (self.catalog, self.rest) = (catalog, Some(rest));
         }
         self.put_off.extend(is_long.then_some(*it));
         is_long
@@ -43,7 +44,7 @@ impl Rounds {
     /// The one to propose now, if any.
     pub fn next(
         &mut self,
-        catalog: u64,
+        (catalog, host): (u64, &Host),
         is_awaited: impl Fn(Position) -> bool,
     ) -> Option<Unresolved> {
         if self.proposed.is_some() || self.put_off.is_empty() {
@@ -51,7 +52,8 @@ impl Rounds {
         }
         let (now, awaited) =
             (Instant::now(), self.put_off.iter().position(|it| is_awaited(it.prepare)));
-        let is_due = catalog != self.catalog || self.rested.is_none_or(|it| it <= now);
+        let is_due =
+            catalog != self.catalog || self.rest.and_then(|it| it.lasts_until(host)).is_none();
         let next = self.put_off.remove(awaited.or(is_due.then_some(0))?)?;
         self.proposed = Some((next.prepare, now));
         Some(next)
@@ -62,12 +64,13 @@ impl Rounds {
         let Some((_, since)) = self.proposed.take_if(|(it, _)| prepares.contains(it)) else {
             return false;
         };
-        self.rested = Some(Instant::now() + rest_after(host, since.elapsed()));
+        self.rest = Some(Rest::after(host, since.elapsed()));
         true
     }
 
     /// When to ask for the [next](Self::next), unless somebody comes to wait for one first.
-    pub fn due(&self) -> Option<Instant> {
-        self.rested.filter(|_| !self.put_off.is_empty() && self.proposed.is_none())
+    pub fn due(&self, host: &Host) -> Option<Instant> {
+        let rest = self.rest.filter(|_| !self.put_off.is_empty() && self.proposed.is_none())?;
+        Some(rest.lasts_until(host).unwrap_or_else(Instant::now))
     }
 }

@@ -215,3 +215,40 @@ async fn a_row_of_a_round_that_is_yet_to_be_stored_is_locked_and_written_at_once
     sleep(TIMEOUT).await;
     assert_eq!(unstored(), 0);
 }
+
+/// How long a large write takes to show, and then to be stored, where requests wait so long for a worker.
+async fn times_beside(queueing: Duration, is_building: bool) -> [Duration; 2] {
+    let (cluster, bank) = one_shard(4 * ACCOUNT_COUNT, Vec::new()).await;
+    let (node, began) = (cluster.node(1).await, Instant::now());
+    for node in 0..3 {
+        let traffic = Traffic { queueing: Some(queueing), ..Traffic::default() };
+        cluster.node(node).await.host.set_traffic(traffic);
+    }
+    if is_building {
+        let current = node.cluster.catalog();
+        let next = with_sources(&current, vec![ranking(SourceKind::Index)]);
+        node.cluster.swap_catalog(current.version, next).await.unwrap();
+    }
+    bank.commit(&node, (0..4 * ACCOUNT_COUNT).map(|id| bank.deposit(id, 1)).collect()).await;
+    let shown = Instant::now();
+    while !node.cluster.moment(ShardId(1), node.cluster.newest()).unwrap().committed.is_empty() {
+        sleep(Duration::from_millis(1)).await;
+    }
+    [shown - began, shown.elapsed()]
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_write_rests_longer_while_requests_queue_but_not_without_end() {
+    let calm = times_beside(Duration::ZERO, false).await;
+    let queueing = times_beside(Duration::from_secs(1), false).await;
+    for (calm, queueing) in calm.into_iter().zip(queueing) {
+        assert!(calm * 3 / 2 < queueing && queueing < 5 * calm, "{queueing:?} against {calm:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_index_that_is_being_built_does_not_hurry_the_outcomes_of_a_large_write() {
+    let [_, alone] = times_beside(Duration::ZERO, false).await;
+    let [_, beside] = times_beside(Duration::ZERO, true).await;
+    assert!(beside > alone * 9 / 10, "{beside:?} against {alone:?}");
+}

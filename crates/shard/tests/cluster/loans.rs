@@ -318,3 +318,51 @@ async fn an_excerpt_that_has_ended_does_not_hide_one_that_covers_it() {
     // Time would stand still here if it were renewed again and again.
     sleep(100 * MS).await;
 }
+
+/// Each slice takes longer to pull than a mirror waits for an ordinary write.
+#[tokio::test(start_paused = true)]
+async fn a_mirror_outlasts_a_large_write_and_fills_wait_for_it_instead_of_pulling() {
+    const ACCOUNTS_IN_ALL: i64 = 1500;
+    let mirrors = MirrorConfig { memory: 8 << 20, survey_every: 50 * MS, keys_in_a_turn: 1024 };
+    let setup = Setup { nodes: 2, shards: 1, replicas: 1, mirrors, ..Setup::default() };
+    let mut by_id = ranking(SourceKind::Index);
+    by_id.key = vec![tributary_value::Expr::Column(0)];
+    let (cluster, bank) = Bank::open(setup, ACCOUNTS_IN_ALL, vec![by_id.clone()]).await;
+    let (mut store, mut node) = (cluster.node(0).await, cluster.node(1).await);
+    if node
+        .cluster
+        .membership()
+        .shards()
+        .all(|it| it.replication.replicas == [node.cluster.node_id()])
+    {
+        std::mem::swap(&mut store, &mut node);
+    }
+    let (source, ranges) =
+        (bank.source(&by_id), Vec::from_iter((0..50).map(|it| whole_key(&[it]))));
+    let read = async |epoch| node.shards.lookup(&source, epoch, &ranges, ReadClass::Fill).await;
+    let [lent, missing] =
+        ["lookups_total", "missing_blocks"].map(|it| format!("tributary_mirror_{it}")).map(|it| {
+            let node = node.clone();
+            move || node.host.metrics().total(&it)
+        });
+    for _ in 0..200 {
+        read(node.cluster.newest()).await.unwrap();
+        sleep(10 * MS).await;
+    }
+    assert!(lent() > 0.0 && missing() == 0.0);
+
+    cluster.network.set_conditions(Conditions { delay: 110 * MS, ..Conditions::default() });
+    let ops = (0..ACCOUNTS_IN_ALL).map(|id| bank.deposit(id, 1)).collect();
+    let (epoch, before) = (bank.commit(&store, ops).await, lent());
+    node.cluster.wait_epoch(epoch).await;
+    sleep(MS).await;
+    let pulls = store.host.metrics().total("tributary_change_log_changes_read_total");
+    for windows in join_all((0..100).map(|_| read(epoch))).await {
+        let balance = |it: &Entry| int(&tributary_value::row::decode(&it.row).unwrap()[2]);
+        assert!(windows.unwrap().iter().all(|it| balance(&it.entries[0]) == OPENING_BALANCE + 1));
+    }
+    assert_eq!((lent() - before, missing()), (100.0 * 50.0, 0.0));
+    // The mirror and the index each read a row's two changes once.
+    let read = store.host.metrics().total("tributary_change_log_changes_read_total") - pulls;
+    assert!(read <= 4.0 * ACCOUNTS_IN_ALL as f64, "{read}");
+}

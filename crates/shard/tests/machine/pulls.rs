@@ -327,3 +327,19 @@ fn an_abridged_pull_only_names_the_keys_that_a_large_write_crowds() {
     hashes.sort_unstable();
     assert_eq!(large.left_out, hashes);
 }
+
+#[test]
+fn an_abridged_pull_only_names_very_many_keys_that_each_changed_little() {
+    let mut scores = Scores::new(Shelf::default());
+    let first = scores.write(scores.set_all(0));
+    let both = Span { after: first.after, ..scores.write(scores.set_all(1)) };
+    let mut hashes = Vec::from_iter((0..ROWS).map(|id| name(BY_ID, id)));
+    let pull = |selection| scores.replica.reader.abridged_changes(&both, &selection).unwrap();
+    let named = pull(Selection::Named { hashes: hashes.clone(), sources: Vec::new() });
+    hashes.sort_unstable();
+    assert_eq!((named.changes, named.left_out), (Vec::new(), hashes));
+
+    // A mirror asks by range, in slices of its own choosing.
+    let ranged = pull(Selection::Hashes { sources: vec![BY_ID], range: 0..=u32::MAX });
+    assert_eq!((ranged.changes.len(), ranged.left_out), (ROWS as usize, Vec::new()));
+}

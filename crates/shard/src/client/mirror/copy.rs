@@ -28,6 +28,8 @@ pub struct Copy {
     first: usize,
     blocks: Vec<Option<Block>>,
     pub label: Label,
+    /// Whether it is part of the way through a large write.
+    pub is_in_slices: bool,
     pub past: Past,
     size: Size,
     /// How many blocks are empty for want of room.
@@ -105,7 +107,16 @@ impl Copy {
         let blocks = vec![None; numbers.len()];
         let size = Size { bytes: size_of_val(&blocks[..]), missing: blocks.len() };
         let (label, past) = (label.into(), Past::new(label));
-        Self { layout, first: numbers.start, blocks, label, past, size, overgrown: 0 }
+        Self {
+            layout,
+            first: numbers.start,
+            blocks,
+            label,
+            is_in_slices: false,
+            past,
+            size,
+            overgrown: 0,
+        }
     }
 
     pub fn size(&self) -> Size {

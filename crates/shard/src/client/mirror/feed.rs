@@ -5,6 +5,7 @@
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -16,7 +17,7 @@ use tributary_schema::Source;
 
 use super::Mirrors;
 use super::copy::{Copy, Edit, Label, News, Size};
-use super::news::Wanted;
+use super::news::{PULL_PATIENCE, SLICE_PATIENCE, Wanted};
 use super::plan::{BLOCK_BYTES, Layout};
 use super::seed::{Seed, Seeder};
 use crate::client::Fetcher;
@@ -106,7 +107,6 @@ impl Feeder {
         let (cluster, (label, numbers)) = (&self.fetcher.cluster, self.extent());
         let through = cluster.newest().min(Epoch(label.0 + FRAMES_AT_ONCE));
         self.check_source()?;
-        self.copy.write().past.forget_before(cluster.floor());
         let hashes = self.layout.hashes_of(&numbers);
         let frames: Result<Vec<_>, _> =
             (label.0 + 1..=through.0).map(|it| cluster.frame(Epoch(it))).collect();
@@ -116,11 +116,15 @@ impl Feeder {
             }
             Err(_) => None,
         };
+        let was_in_slices = std::mem::take(&mut self.copy.write().is_in_slices);
         if has_followed.is_none() {
             // Nothing is left to keep, so there is nothing to catch up with.
             let empty = Copy::new(self.layout, numbers, cluster.newest());
             let old = std::mem::replace(&mut *self.copy.write(), empty);
             self.fetcher.host.blocking(move || drop(old)).await;
+        }
+        if was_in_slices {
+            self.mirrors.caught_up.notify_waiters();
         }
         if through < cluster.newest() {
             tokio::task::yield_now().await;
@@ -139,10 +143,15 @@ impl Feeder {
         let listed: usize = sweeps.flat_map(|it| &it.roster).map(|it| it.hashes().len()).sum();
         let slices = listed.div_ceil(self.mirrors.config.keys_in_a_turn).max(1) as u64;
         let width = (1_u64 << 32).div_ceil(slices);
+        let patience = if slices > 1 { SLICE_PATIENCE } else { PULL_PATIENCE };
+        if slices > 1 {
+            self.copy.write().is_in_slices = true;
+        }
         for first in (u64::from(*hashes.start())..=u64::from(*hashes.end())).step_by(width as usize)
         {
+            self.copy.write().past.forget_before(self.fetcher.cluster.floor());
             let last = u64::from(*hashes.end()).min(first + width - 1) as u32;
-            let news = self.news(&(first as u32..=last), frames).await?;
+            let news = self.news(&(first as u32..=last), frames, patience).await?;
             if last == *hashes.end() {
                 self.take(news, label, label.ahead.into()).await;
             } else {
@@ -215,7 +224,8 @@ impl Feeder {
             let Ok(frames) = self.fetcher.cluster.frame(epoch).map(|it| [it]) else {
                 return Some(());
             };
-            let Some(News { mut edits, lost }) = self.news(&hashes, &frames).await else {
+            let Some(News { mut edits, lost }) = self.news(&hashes, &frames, PULL_PATIENCE).await
+            else {
                 return Some(());
             };
             edits.retain(|edit| {
@@ -236,8 +246,9 @@ impl Feeder {
         &self,
         hashes: &RangeInclusive<u32>,
         frames: &'a [Arc<Frame>],
+        patience: Duration,
     ) -> Option<News<'a>> {
-        let wanted = Wanted { fetcher: &self.fetcher, source: self.source.id, hashes };
+        let wanted = Wanted { fetcher: &self.fetcher, source: self.source.id, hashes, patience };
         let mut news = wanted.news(frames).await?;
         if self.fetcher.host.has_bug(Bug::MirrorGoesStale)
             && frames.last()?.epoch.0.is_multiple_of(4)

@@ -20,8 +20,8 @@
 //! So a fill [borrows](loan) a key where it lies, at any epoch that it may read at.
 //!
 //! Invariant: every key of a mirror is exact at the epoch that its *label* gives, or its block is not there. A lookup
-//! rolls from that epoch to its own, as it does for an index. Nobody waits for a mirror, and it has
-//! no log and no vote, so whatever is in doubt is thrown away and seeded again.
+//! rolls from that epoch to its own, as it does for an index. Only a fill waits for a mirror, and only
+//! briefly, while that takes a large write. It has no log and no vote, so whatever is in doubt is thrown away and seeded again.
 
 mod block;
 mod copy;
@@ -46,6 +46,9 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
+use tokio::sync::Notify;
+use tokio::time::timeout;
+use tributary_epoch::Epoch;
 use tributary_host::{Counter, Gauge};
 use tributary_schema::SourceId;
 use tributary_store::Store;
@@ -61,6 +64,8 @@ use crate::service::Service;
 
 /// A mirror that is further from the epoch than this would cost more to roll than it saves.
 const MOST_ROLLED: u64 = 256;
+/// The longest that a fill waits for a mirror to take a large write.
+const CATCH_UP_PATIENCE: Duration = Duration::from_secs(1);
 /// Excerpts may always take one part in this many of the memory, whatever mirrors want.
 const SURE_SHARE: usize = 16;
 /// One part in so many is left for mirrors to grow into, and no excerpt is larger.
@@ -93,6 +98,15 @@ pub(super) struct Mirror {
     is_kept: bool,
 }
 
+impl Mirror {
+    /// Whether it is taking a large write that `epoch` may show. Rolling a key over that searches each of its rounds, which
+    /// costs a fill many times what it usually does, on the cores that the mirror needs.
+    pub fn is_catching_up_with(&self, epoch: Epoch) -> bool {
+        let copy = self.copy.read();
+        copy.is_in_slices && copy.label.behind < epoch
+    }
+}
+
 /// All of one node's mirrors.
 pub(super) struct Mirrors {
     config: MirrorConfig,
@@ -104,6 +118,8 @@ pub(super) struct Mirrors {
     /// Of the mirrors alone.
     bytes: AtomicUsize,
     is_warm: AtomicBool,
+    /// Told when one has taken a large write, or given that up.
+    caught_up: Notify,
     service: Arc<Service>,
     /// It gives up as much of its cache as the mirrors take.
     store: Arc<dyn Store>,
@@ -146,14 +162,25 @@ impl Mirrors {
                 "Blocks of mirrors that were found to be wrong, and thrown away.",
             ),
         };
-        let (held, demand, bytes, is_warm) = Default::default();
+        let (held, demand, bytes, is_warm, caught_up) = Default::default();
         let (excerpts, service) =
             (Excerpts::new(config.memory / SPARE_SHARE), fetcher.service.clone());
-        Self { config, held, demand, excerpts, bytes, is_warm, service, store, meters }
+        Self { config, held, demand, excerpts, bytes, is_warm, caught_up, service, store, meters }
     }
 
     pub fn of(&self, source: SourceId) -> Option<Arc<Mirror>> {
         self.held.load().get(&source).cloned()
+    }
+
+    /// Waits while `mirror` [is catching up](Mirror::is_catching_up_with), but not for long.
+    pub async fn let_catch_up(&self, mirror: &Mirror, epoch: Epoch) {
+        let caught_up = async {
+            while let (told, true) = (self.caught_up.notified(), mirror.is_catching_up_with(epoch))
+            {
+                told.await;
+            }
+        };
+        _ = timeout(CATCH_UP_PATIENCE, caught_up).await;
     }
 
     /// See [`Shards::is_warm`](super::Shards::is_warm).

@@ -18,7 +18,10 @@ use crate::client::{Fetcher, changes};
 use crate::{Abridged, KeyChanges, Selection};
 
 /// Meanwhile the label stands still, and lookups have further to roll.
-const PULL_PATIENCE: Duration = Duration::from_millis(200);
+pub const PULL_PATIENCE: Duration = Duration::from_millis(200);
+/// For a slice of a large write. Every node is at its busiest, and a mirror that gives up cannot be seeded until its
+/// index has taken the write too.
+pub const SLICE_PATIENCE: Duration = Duration::from_secs(2);
 /// All the mirrors of a source pull the same changes at once. Beyond this many calls between them,
 /// it is better to drop the blocks, which come back down the tree of donors.
 const MOST_PULLS_IN_ALL: usize = 512;
@@ -28,6 +31,7 @@ pub struct Wanted<'a> {
     pub fetcher: &'a Fetcher,
     pub source: SourceId,
     pub hashes: &'a RangeInclusive<u32>,
+    pub patience: Duration,
 }
 
 /// A span with its epoch, and the keys whose changes did not ride along. `None` is all that are wanted.
@@ -106,6 +110,6 @@ impl Wanted<'_> {
             }
             None => Selection::Hashes { sources: vec![self.source], range: self.hashes.clone() },
         };
-        timeout(PULL_PATIENCE, changes::pull(self.fetcher, span, selection, true)).await.ok()?.ok()
+        timeout(self.patience, changes::pull(self.fetcher, span, selection, true)).await.ok()?.ok()
     }
 }

@@ -13,7 +13,7 @@ use super::Record;
 /// no hits. A shorter one takes a fraction of a millisecond, and most are never asked for a key.
 const INDEXED_AT_ONCE: usize = 4096;
 
-/// So at most one search in sixteen is for a key that is not there.
+/// So at most one search in fifty is for a key that is not there.
 const KEYS_TO_A_WORD: usize = 4;
 
 /// What a notice calls a key. Several keys may have one name.
@@ -28,7 +28,7 @@ pub struct Logged {
 struct Index {
     /// Each key's name and its position in the list, in order of both.
     keys: Box<[(SourceId, KeyHash, u32)]>,
-    /// Has the [`bit`] of each. A key of a large write is in one of its many rounds, and this passes over the others.
+    /// Has the [`bits`] of each. A key of a large write is in one of its many rounds, and this passes over the others.
     filter: Box<[u64]>,
     /// Whether each key's changes are in strict order of place. Those of earlier releases need not be.
     is_by_place: bool,
@@ -96,9 +96,9 @@ impl Logged {
     }
 }
 
-/// A word of a filter that has a power of two of them, and a bit of that word.
-fn bit(KeyHash(hash): KeyHash, words: usize) -> (usize, u64) {
-    ((hash / 64) as usize & (words - 1), 1 << (hash % 64))
+/// A word of a filter that has a power of two of them, and two bits of that word.
+fn bits(KeyHash(hash): KeyHash, words: usize) -> (usize, u64) {
+    ((hash >> 12) as usize & (words - 1), 1 << (hash % 64) | 1 << (hash / 64 % 64))
 }
 
 impl Index {
@@ -112,16 +112,16 @@ impl Index {
         let mut filter: Box<[u64]> =
             vec![0; keys.len().div_ceil(KEYS_TO_A_WORD).next_power_of_two()].into();
         for (_, hash, _) in &keys {
-            let (word, bit) = bit(*hash, filter.len());
-            filter[word] |= bit;
+            let (word, bits) = bits(*hash, filter.len());
+            filter[word] |= bits;
         }
         Self { keys, filter, is_by_place }
     }
 
     /// Those with this name, and all that come after them. Perhaps none, if there is no such key.
     fn from(&self, (source, hash): Name) -> &[(SourceId, KeyHash, u32)] {
-        let (word, bit) = bit(hash, self.filter.len());
-        let keys = if self.filter[word] & bit == 0 { &[] } else { &self.keys[..] };
+        let (word, bits) = bits(hash, self.filter.len());
+        let keys = if self.filter[word] & bits == bits { &self.keys[..] } else { &[] };
         &keys[keys.partition_point(|it| (it.0, it.1) < (source, hash))..]
     }
 }

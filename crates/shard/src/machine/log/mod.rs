@@ -273,12 +273,15 @@ impl Shared {
     }
 
     /// The same records, of which none is read.
-    pub(super) fn list_records(
-        &self,
-        after: Position,
-        through: Position,
-    ) -> Answer<impl Iterator<Item = Listed>> {
-        Ok(self.find_records(after, through)?.records.into_iter().map(|(listed, _)| listed))
+    ///
+    /// A round is older than what is listed by the time that its write commits, and listing it again would read
+    /// all the rounds after it.
+    pub(super) fn list_records(&self, after: Position, through: Position) -> Answer<Vec<Listed>> {
+        let outlined = self.log.listing.read().outlines.get(&through).map(|it| it.listed);
+        if let Some(round) = outlined.filter(|_| after.0 + 1 == through.0) {
+            return Ok(vec![round]);
+        }
+        Ok(self.find_records(after, through)?.records.into_iter().map(|(it, _)| it).collect())
     }
 
     fn find_records(&self, after: Position, through: Position) -> Answer<Found> {
