@@ -82,7 +82,7 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 
 - [The simulator](simulator.md), [the history check](history-check.md), [the query tester](query-tester.md)
 - [The bugs that they found](bugs-found.md), [their earlier runs](earlier-checks.md), and [those up to `2ae0099`](runs-to-2ae0099.md)
-- [Tests that changed with locks, the lease and format 9](changed-tests.md), and [all tests in twenty minutes](ci.md)
+- [Tests that changed with locks, the lease and format 9](changed-tests.md), [all tests in twenty minutes](ci.md), and [those that needed luck](luck.md)
 - [One file for each bug](bugs) that was fixed after an outside check of `cad0be8`, [what the fixes cost](costs-of-the-fixes.md), [the checks since](checks.md), and [what broke each promise](promises.md)
 
 **Reading it**

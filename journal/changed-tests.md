@@ -176,3 +176,17 @@ The two for writes of millions of rows were judged only by their author's list a
 `kill_among_large_writes`, which is new, was then given twice the limits on time. In CI, beside a release build, one shard's small writes took 2.09 s to resume. Even before the kill, some had passed their timeout of 500 ms.
 That loosened a fault test to make it pass, so **it was put back**, and the stall is an open bug. Five of six shards resumed within 0.6 s, and no large write was running. Only the rows of one shard key waited.
 The logs do not say for what: an undecided prepare, a lock's tenancy, or the last large write's outcomes. Ten reruns took 0.25 to 0.64 s on four cores, and up to 1.45 s on two.
+
+## To need no luck
+
+[The reasons](luck.md) are apart. Another than their author read the first four, and found them as strict but for the third.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `catches_histories_that_merge` | It restarts without clients first, and its returning node holds no replica. A sound run of that story is new. | As strict: it demands the same complaint. Both sound runs also demand the row once more. |
+| every fault run with own tables | Each node has one more client of a sequence, and sessions leave when a story sends them away. | As strict. |
+| every fault run | Its 30 s of overtime begin after its last fault. | No limit on a promise changed. The floor on throughput is lower for stories that outlast their run's time. |
+| runs on given hosts | Watchers hold a cursor, so an overloaded node keeps them. | The old ones took a documented `57P01` for a refused hit. CI has no such run. |
+| the two with `--kept` | Too few hits of kept results earn overtime, as other counts do. | The same 200 are demanded. |
+| those of 12 and 17 nodes, and `psql_and_pgbench` | They book two more cores. | They assert the same. It would hide a stall that needs a busier machine. |
+| the two of 17 nodes | They ask for relays, which they had lost unedited when trees became flat up to 64 nodes. A third is new, for the flat tree with a schedule. | As before that change. |

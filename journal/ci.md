@@ -35,7 +35,7 @@ So the limit that matters is the booked time, 12 minutes, and the build's CPU, a
 | --- | --- | --- |
 | every fault run | One that is short of calls when its time is up begins more faults, for up to 30 s. No limit changed. Nine of the 11 failures above had kept every promise, with 136 to 191 of the 200 writes that a verdict needs. | A fixed time was a floor on throughput, of about 20 such writes a second. That is now about 5. `scripts/test` names each run that needed overtime. |
 | `migrations_upstream`, `kept_results_and_migrations` | The `ALTER`'s `lock_timeout` grows from 200 ms to 2 s. The check's three slow readers keep their tables for a second on three cores, so the lock was won in about one attempt of a hundred, and 200 attempts were not always enough. | A lock of ours that lasted between 0.2 and 2 s would no longer show here. `follow/copying.rs` judges that. |
-| the six recoveries | They are no longer ignored. `catches_histories_that_merge` missed its bug once, on the usual build and the overloaded machine. The cause was not found. | |
+| the six recoveries | They are no longer ignored. `catches_histories_that_merge` missed its bug once, on the usual build and the overloaded machine. The cause was [found later](luck.md). | |
 | `faults.rs` | It takes `TEST_SERVER`, and no longer builds the server a second time for a feature that it had already. | |
 
 ## Runs

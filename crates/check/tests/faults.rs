@@ -129,7 +129,8 @@ survives! {
     a_node_that_stays_down: "--fault stay-down --seed 0 --nodes 5",
     kill_of_the_sequencers_leader: "--fault kill --seed 0",
     kill_in_mid_commit: "--fault kill --seed 2",
-    kill_among_relays: "--fault kill --seed 4 --nodes 17",
+    kill_among_relays: "--fault kill --seed 4 --nodes 17 --relays",
+    pause_of_the_root_of_seventeen: "--fault pause --seed 0 --nodes 17 --shards 6",
     pause_of_the_root_among_relays: "--fault pause --seed 0 --nodes 5 --relays",
     isolation_among_relays: "--fault isolate --seed 4 --nodes 5 --relays --thrifty",
     pause_of_a_shards_leader: "--fault pause --seed 1",
@@ -202,7 +203,7 @@ fn old_disks_under_the_sequencer() {
 
 #[test]
 fn old_disks_under_the_sequencer_among_relays() {
-    outlives_the_sequencers_disks("--fault old-disks --seed 1 --nodes 17 --shards 4");
+    outlives_the_sequencers_disks("--fault old-disks --seed 1 --nodes 17 --shards 4 --relays");
 }
 
 #[test]
