@@ -1,20 +1,16 @@
 //! Turns a page into `DataRow` messages, copying stored fields without decoding them.
 
-use bytes::{BufMut, Bytes, BytesMut};
+use bytes::{BufMut, BytesMut};
 use smallvec::SmallVec;
-use tributary_schema::{Plan, Scan, SortKey};
+use tributary_schema::SortKey;
 use tributary_value::row::{self, Field};
 use tributary_value::{
     Expr, Meter, Row, Scope, SqlError, SqlResult, SqlState, Value, key, panics, wire,
 };
 
-use crate::dataflow::{Page, is_computed, key_of, unmatched};
+use crate::dataflow::Page;
 use crate::program::Table;
 use crate::request::Request;
-
-/// Cells that may replace a page's decorations, in order of slot: the slot, and the cell's key and
-/// row. The key has to be checked, since a slot names only a source and a hash.
-pub type Overrides<'a> = SmallVec<[(usize, &'a [u8], Option<Bytes>); 4]>;
 
 /// A few stored values can be shown many times over. A reply that would pass one of these is left
 /// to be evaluated without the cache, where it can be paused and cancelled.
@@ -32,47 +28,20 @@ pub struct Writer<'a> {
     meter: Meter,
 }
 
-/// `None` is null.
-type Fields<'a> = SmallVec<[Option<Field<'a>>; 16]>;
-/// A row's computed outputs, or none if they must be worked out.
-type Computed<'a> = SmallVec<[Field<'a>; 4]>;
-
-pub fn render(
-    request: &Request,
-    page: &Page,
-    overrides: &Overrides,
-    out: &mut BytesMut,
-) -> SqlResult<()> {
-    let plan = &request.cache.definition.plan;
-    let mut stored = &page.fields[..];
-    let (mut all_computed, mut computed) = (row::fields(&page.computed), Computed::new());
-    let outputs =
-        plan.outputs.iter().filter(|it| !page.computed.is_empty() && is_computed(it)).count();
-    let mut overrides = overrides.iter().peekable();
-    let mut fields = Fields::new();
-    let mut writer = Writer::new(request, out);
+pub fn render(request: &Request, page: &Page, out: &mut BytesMut) -> SqlResult<()> {
+    let (mut stored, mut writer) = (row::fields(&page.fields), Writer::new(request, out));
+    let mut fields = SmallVec::<[_; 16]>::new();
     out.reserve(page.fields.len() * 3 / 2 + 16);
-    for row in 0..page.rows {
-        fields.clear();
-        for _ in 0..request.cache.width {
-            let field = Field::first(stored).ok_or_else(|| SqlError::corrupt("row"))?;
-            stored = &stored[field.encoded().len()..];
-            fields.push((!field.is_null()).then_some(field));
-        }
-        computed.clear();
-        for field in all_computed.by_ref().take(outputs) {
-            computed.push(field?);
-        }
-        let slots = plan.decorations.len();
-        while let Some((slot, key, cell)) =
-            overrides.next_if(|(slot, ..)| *slot < (row + 1) * slots)
-        {
-            replace(plan, request.args, slot % slots, key, cell.as_deref(), &mut fields)?;
-            computed.clear();
-        }
-        panics::contain(|| writer.write_row(|column| fields[column], &computed, out))?;
-    }
-    Ok(())
+    panics::contain(|| {
+        (0..page.rows).try_for_each(|_| {
+            fields.clear();
+            for _ in 0..request.cache.width {
+                let field = stored.next().ok_or_else(|| SqlError::corrupt("row"))??;
+                fields.push((!field.is_null()).then_some(field));
+            }
+            writer.write_row(|column| fields[column], out)
+        })
+    })
 }
 
 /// The same for the rows of a program.
@@ -81,7 +50,7 @@ pub fn render_table(request: &Request, table: &Table, out: &mut BytesMut) -> Sql
     panics::contain(|| {
         (0..table.rows).try_for_each(|row| {
             let field = |column| Some(table.field(row, column)).filter(|it| !it.is_null());
-            writer.write_row(field, &[], out)
+            writer.write_row(field, out)
         })
     })
 }
@@ -117,29 +86,6 @@ pub fn merge(mut ranked: &[u8], out: &mut BytesMut) {
     rows.into_iter().for_each(|(_, row)| out.put_slice(row));
 }
 
-fn replace<'a>(
-    plan: &Plan,
-    args: &[Value],
-    decoration: usize,
-    key: &[u8],
-    cell: Option<&'a [u8]>,
-    fields: &mut Fields<'a>,
-) -> SqlResult<()> {
-    let (scan, body) = (&plan.decorations[decoration], plan.body.width());
-    if key_of(scan, &decode(fields[..body].iter().copied())?, args)?.as_deref() != Some(key) {
-        return Ok(());
-    }
-    if cell.is_none() && plan.required().contains(&decoration) {
-        return Err(unmatched());
-    }
-    let start = body + plan.decorations[..decoration].iter().map(Scan::width).sum::<usize>();
-    let mut new = row::fields(cell.unwrap_or_default());
-    for field in &mut fields[start..start + scan.width()] {
-        *field = new.next().transpose()?.filter(|field| !field.is_null());
-    }
-    Ok(())
-}
-
 fn decode<'f>(fields: impl Iterator<Item = Option<Field<'f>>>) -> SqlResult<Row> {
     fields.map(|field| field.map_or(Ok(Value::Null), Field::to_value)).collect()
 }
@@ -153,7 +99,6 @@ impl<'a> Writer<'a> {
     fn write_row<'f>(
         &mut self,
         field: impl Fn(usize) -> Option<Field<'f>> + Copy,
-        mut computed: &[Field<'f>],
         out: &mut BytesMut,
     ) -> SqlResult<()> {
         let Request { cache, formats, .. } = *self.request;
@@ -165,15 +110,8 @@ impl<'a> Writer<'a> {
         let (start, mut decoded) = (out.len(), None);
         let [high, low] = (columns.len() as u16).to_be_bytes();
         out.extend_from_slice(&[b'D', 0, 0, 0, 0, high, low]);
-        for (column, (output, described)) in plan.outputs.iter().zip(columns).enumerate() {
-            match computed {
-                [first, rest @ ..] if is_computed(output) => {
-                    wire::write_stored(out, *first, described.ty, formats.of_column(column))?;
-                    computed = rest;
-                    self.check_length(out)?;
-                }
-                _ => self.write_output(column, field, &mut decoded, out)?,
-            }
+        for column in 0..columns.len() {
+            self.write_output(column, field, &mut decoded, out)?;
         }
         if plan.outputs.len() > columns.len() {
             self.write_tail(&plan.outputs[columns.len()..], field, out)?;

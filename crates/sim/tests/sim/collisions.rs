@@ -34,7 +34,7 @@ async fn expect_each(stage: &Stage, reads: &[String], expected: &str) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_cell_stands_only_for_its_own_source() {
+async fn a_decoration_stands_only_for_its_own_source() {
     const POST: &str = "SELECT p.title, (SELECT count(*) FROM votes v WHERE v.post = p.id), \
         (SELECT count(*) FROM comments c WHERE c.post = p.id) FROM posts p WHERE p.id = $1";
     let stage = lone_node().await;
@@ -56,7 +56,7 @@ async fn a_cell_stands_only_for_its_own_source() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_source_that_no_page_shows_gets_no_cell_to_go_stale() {
+async fn a_source_that_no_result_shows_leaves_nothing_to_go_stale() {
     let query = |table: &str| {
         format!(
             "SELECT t.title, (SELECT count(*) FROM {table} v WHERE v.project = t.project \
@@ -90,7 +90,7 @@ async fn a_source_that_no_page_shows_gets_no_cell_to_go_stale() {
 /// A snapshot's fill is rolled forward past two changes of another source's key with its hash. The
 /// first rides in a frame, the second is in a roster, and the page that shows that key came after both.
 #[tokio::test(start_paused = true)]
-async fn a_newcomer_makes_no_cell_from_some_of_another_sources_changes() {
+async fn a_newcomer_takes_none_of_another_sources_changes() {
     const POST: &str =
         "SELECT u.name FROM posts p LEFT JOIN users u ON u.id = p.author WHERE p.id = $1";
     const VOTES: &str = "SELECT voter FROM votes WHERE post = $1 ORDER BY voter";

@@ -19,15 +19,16 @@ fn feed(user: usize) -> String {
     FEED.replace("$1", &user.to_string())
 }
 
-/// Every user has the same feed, and those of the first few hundred fill the memory.
+/// The feeds of the first 200 users fill the memory. All the others have one feed, which shares no row with those.
 async fn full() -> Stage {
     let stage = Stage::with_budget(64 << 10).await;
     let rows = "INSERT INTO users VALUES (1, 'ann');
-        INSERT INTO threads VALUES (1, 1, 9), (2, 2, 8), (3, 1, 7), (4, 2, 6);
-        INSERT INTO follows SELECT u, a FROM generate_series(1, 500) u, generate_series(1, 2) a";
+        INSERT INTO threads VALUES (1, 1, 9), (2, 2, 8), (3, 1, 7), (4, 2, 6), (5, 3, 5), (6, 4, 4), (7, 3, 3);
+        INSERT INTO follows SELECT u, a FROM generate_series(1, 200) u, generate_series(3, 4) a;
+        INSERT INTO follows SELECT u, a FROM generate_series(201, 500) u, generate_series(1, 2) a";
     stage.run(&format!("{rows}; CREATE CACHE c AS {FEED}")).await;
     for user in (1..=200).flat_map(|user| [user; 3]) {
-        stage.expect(&feed(user), "2,null,0 3,ANN,0").await;
+        stage.expect(&feed(user), "6,null,0 7,null,0").await;
         sleep(Duration::from_millis(4)).await;
     }
     stage
@@ -47,7 +48,7 @@ async fn cold_keys_ask_no_other_node_and_show_the_last_write() {
     }
     // A few keys seem to have been read before, and try to be kept.
     let others = 40 - (stage.total(DIRECT) - direct);
-    assert!(others <= 4 && calls(&stage, "view.read") <= forwards + others);
+    assert!(others <= 4 && calls(&stage, "view.read") <= forwards + others, "{others}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -139,7 +139,7 @@ async fn sorted_lists_that_differ_share_it_too() {
     }
 }
 
-/// Each list is a key of its own. Its other elements take a lookup each, and the one in common 401.
+/// Each list is a key of its own. Its other elements take a lookup each, and the one in common 401, which each node keeps.
 #[tokio::test(start_paused = true)]
 async fn lists_that_cannot_be_split_read_the_key_that_they_have_in_common_once() {
     let limited = format!("{MANY} ORDER BY v.thread LIMIT 1");
@@ -147,17 +147,26 @@ async fn lists_that_cannot_be_split_read_the_key_that_they_have_in_common_once()
     let shapes = [(&limited[..], 1, "1,ann"), (&together, 1, "ann"), (MANY, 101, "1,ann")];
     for (query, others, expected) in shapes {
         for begin in ["BEGIN", SNAPSHOT] {
-            let stage = &with_cache(spread_out(), query).await;
-            herd(async |reader| {
+            let stage =
+                &with_cache(Layout { replicas: 1, shards: 6, ..Layout::default() }, query).await;
+            let read = async |reader: usize| {
                 let others = (0..others).map(|n| format!(",{}", 2000 + reader * others + n));
                 let list = format!("'{{1{}}}'", others.collect::<String>());
                 let script = format!("{begin}; {}", query.replace("$1", &list));
                 assert_eq!(stage.on(reader % 3, &script).await, expected);
-            })
-            .await;
-            let nodes = stage.fleet.nodes().len() as u64;
-            let (all, own) = (stage.total(UPQUERIES), stage.total(FILLS) * others as u64);
-            assert!(all <= own + 401 * nodes, "{all} lookups, beside {own}, for {begin}; {query}");
+            };
+            for reader in HERD..HERD + 9 {
+                read(reader).await;
+            }
+            let of_shards = || {
+                let lent = ["tributary_excerpt_lookups_total", "tributary_mirror_lookups_total"];
+                stage.total(UPQUERIES) - lent.map(|it| stage.total(it)).iter().sum::<u64>()
+            };
+            let before = of_shards();
+            herd(read).await;
+            // A third of the users are on the reader's own node.
+            let (all, most) = (of_shards() - before, (HERD * (others + 401 / 2)) as u64);
+            assert!(all <= most, "{all} lookups, for {begin}; {query}");
         }
     }
 }

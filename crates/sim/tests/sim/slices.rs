@@ -81,9 +81,9 @@ async fn a_dead_result_is_not_read_and_makes_way_for_its_successor() {
     stage.expect_resident(&page(2), "0,cy").await;
 }
 
-/// The change takes too long to pull, and the search for the pages that show it has hardly begun.
+/// The change takes too long to pull, and most of the results that show it are in a crowd, which no step visits.
 #[tokio::test(start_paused = true)]
-async fn no_page_shows_a_lost_cell_while_others_that_have_it_are_still_held() {
+async fn no_result_is_read_past_a_lost_change_while_it_is_still_held() {
     let mut layout = held_still(Layout { replicas: 1, shards: 6, ..Layout::default() });
     (layout.config.lookup_memory, layout.config.cluster.epochs.inline_bytes) = (0, 0);
     layout.config.thresholds.longest_debt = Duration::ZERO;
@@ -100,22 +100,24 @@ async fn no_page_shows_a_lost_cell_while_others_that_have_it_are_still_held() {
     stage.run("UPDATE users SET name = 'cy'").await;
     sleep(Duration::from_secs(1)).await;
     stage.fleet.network.set_conditions(Conditions::default());
-    assert!((1..KEYS / 4).contains(&stage.total(EVICTIONS)), "{}", stage.total(EVICTIONS));
+    assert!((1..KEYS).contains(&stage.total(EVICTIONS)), "{}", stage.total(EVICTIONS));
     expect_all("cy").await;
     stage.run("UPDATE users SET name = 'di'").await;
     expect_all("di").await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn room_for_a_cell_that_grows_is_made_in_slices() {
+async fn a_value_that_every_result_shows_grows_within_the_budget() {
     const BUDGET: u64 = 2 << 20;
     let mut layout = alone();
     layout.config.cache_memory = BUDGET as usize;
     let stage = with_pages(layout).await;
-    let length = BUDGET - stage.total(BYTES) / 2;
-    stage.run(&format!("UPDATE users SET name = repeat('x', {length})")).await;
-    let (evicted, bytes) = (stage.total(EVICTIONS), stage.total(BYTES));
-    assert!((1..=512).contains(&evicted) && bytes > BUDGET, "{evicted} went, {bytes} bytes left");
+    stage.run(&format!("UPDATE users SET name = repeat('x', {})", BUDGET / 8)).await;
+    stage.assert_within_budget();
+    for id in (1..=KEYS).step_by(100) {
+        assert_eq!(stage.run(&page(id)).await.len() as u64, 2 + BUDGET / 8);
+    }
+    assert!(stage.total(EVICTIONS) > 0);
     for voter in 0..20 {
         stage.run(&format!("INSERT INTO votes VALUES (2, {voter})")).await;
     }

@@ -1,138 +1,144 @@
-//! Finding the decorations of a page's rows: at most one source row each, such as a name or a count.
+//! The decorations of a circuit's rows: at most one source row each, such as a name or a count.
+//!
+//! A row that was shown before keeps them, and they take their keys' changes. Only the first of a key's several
+//! entries has to be looked up again, since the rest are not held.
 //!
 //! Invariant: all that cannot be lent is looked up in one round, and each distinct key once.
 
-use std::ops::Range;
-
-use futures::FutureExt;
 use futures::future::try_join_all;
 use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
-use tributary_schema::{Blob, Scan, Source};
+use tributary_schema::{Blob, KeyHash, Plan, Scan, Source};
 use tributary_shard::{Asker, Haul, KeyRange, Wanted};
-use tributary_value::{SqlResult, meter};
+use tributary_value::{SqlResult, Value, meter, row};
 
-use super::Sources;
-use super::rows::{Decoder, write_nulls};
+use super::rows::{Decoder, prefix_length, write_nulls};
 use super::scan::borrow;
+use super::{Page, Sources, key_of, unmatched};
 
-/// One decoration of some rows.
-pub struct Found {
-    /// Each row's, unless it is null.
-    keys: Vec<Option<Blob>>,
-    /// Where in `bytes` each row's decoration is, if it has one.
-    spans: Vec<Option<Range<u32>>>,
-    bytes: Vec<u8>,
-}
+/// The slot of a decoration whose key is null, and which therefore never has a row.
+const NO_KEY: KeyHash = KeyHash(0);
 
-/// What a decoration or a cell has of a key.
+/// The fields of a row's decorations, and their slots.
+pub type Decorated<'a> = (&'a [u8], &'a [KeyHash]);
+
+/// What a decoration has of a key.
 pub fn first_entry(source: &Source, key: Blob) -> KeyRange {
     let limit = if source.definition.order.is_empty() { usize::MAX } else { 1 };
     KeyRange { limit, ..KeyRange::all(key) }
 }
 
-/// Each of the `scans` for so many `rows`, whose keys `key_of` gives by position.
-pub async fn find_all(
-    scans: &[Scan],
-    rows: usize,
-    key_of: impl Fn(&Scan, &mut Decoder, usize) -> SqlResult<Option<Blob>>,
+/// Lists `rows` with their decorations. Those that are `known` are as of the start of the step.
+pub async fn decorate(
+    (plan, args): (&Plan, &[Value]),
+    rows: &[Blob],
+    known: &FxHashMap<&[u8], Decorated<'_>>,
     sources: &impl Sources,
-) -> SqlResult<SmallVec<[Found; 2]>> {
-    let mut all = SmallVec::<[Found; 2]>::new();
-    for scan in scans {
-        let (mut decoder, mut keys) = (Decoder::new(&scan.key), Vec::with_capacity(rows));
-        for row in 0..rows {
-            keys.push(key_of(scan, &mut decoder, row)?);
+) -> SqlResult<Page> {
+    let mut earlier = Vec::from_iter(rows.iter().map(|row| known.get(&row[..]).copied()));
+    let mut all = Vec::with_capacity(plan.decorations.len());
+    for (at, scan) in plan.decorations.iter().enumerate() {
+        let (mut column, mut decoder) = (Column::new(scan), Decoder::new(&scan.key));
+        for (row, earlier) in rows.iter().zip(&mut earlier) {
+            let mut own = None;
+            if let Some((fields, slots)) = earlier {
+                let length = prefix_length(fields, scan.width())?;
+                own = fields.split_off(..length).map(|it| (it, slots[at]));
+            }
+            column.add(own, || key_of(scan, decoder.decode(row)?, args), sources)?;
         }
-        all.push(Found { keys, spans: Vec::new(), bytes: Vec::new() });
+        all.push(column);
     }
-    let mut lookups = Vec::new();
-    for (scan, found) in scans.iter().zip(&mut all) {
-        let lacking = found.borrow(scan, sources)?;
-        if !lacking.is_empty() {
-            lookups.push(found.look_up(scan, lacking, sources).boxed());
+    let finding: Vec<_> = all.iter_mut().map(|column| column.find(sources)).collect();
+    try_join_all(finding).await?;
+    if plan.required().iter().any(|at| all[*at].rows.contains(&None)) {
+        return Err(unmatched());
+    }
+    let mut fields = Vec::with_capacity(rows.iter().map(|row| row.len() + 16 * all.len()).sum());
+    let mut slots = Vec::with_capacity(rows.len() * all.len());
+    for (at, row) in rows.iter().enumerate() {
+        fields.extend_from_slice(row);
+        for column in &all {
+            slots.push(column.slots[at]);
+            match &column.rows[at] {
+                Some(row) => meter::make(row.len()).map(|()| fields.extend_from_slice(row))?,
+                None => write_nulls(&mut fields, column.scan.width()),
+            }
         }
     }
-    if !lookups.is_empty() {
-        try_join_all(std::mem::take(&mut lookups)).await?;
-    }
-    drop(lookups);
-    Ok(all)
+    Ok(Page { rows: rows.len(), fields: Blob::copy(&fields), slots: slots.into() })
 }
 
-/// The first row of each of the `keys`.
-async fn first_rows(
-    scan: &Scan,
-    keys: &[Blob],
-    sources: &impl Sources,
-) -> SqlResult<Vec<Option<Blob>>> {
-    let (mut ranges, mut distinct) = (Vec::new(), FxHashMap::default());
-    let choose = |key: &Blob| {
-        *distinct.entry(key.clone()).or_insert_with(|| {
-            ranges.push(first_entry(&scan.source, key.clone()));
-            ranges.len() - 1
-        })
-    };
-    let chosen: Vec<_> = keys.iter().map(choose).collect();
-    let windows = sources.lookup(&scan.source, &ranges).await?;
-    Ok(chosen.into_iter().map(|at| Some(windows[at].entries.first()?.row.clone())).collect())
+/// One decoration of all the rows.
+struct Column<'a> {
+    scan: &'a Scan,
+    rows: Vec<Option<Blob>>,
+    slots: Vec<KeyHash>,
+    /// The keys that have to be read, each with the rows that show it.
+    wanted: Vec<(Blob, Vec<usize>)>,
+    positions: FxHashMap<Blob, usize>,
 }
 
-impl Found {
-    /// Returns the rows whose decorations could not be lent.
-    fn borrow(&mut self, scan: &Scan, sources: &impl Sources) -> SqlResult<Vec<usize>> {
-        let mut haul = Haul::default();
-        haul.start(Wanted::OfEach(1));
-        for (number, key) in (0..).zip(&self.keys) {
-            let asker = (scan.source.id, Asker { number, group: 0 });
-            key.iter().for_each(|key| haul.ask_for(asker, &KeyRange::all(key.clone())));
-        }
-        borrow(&scan.source, &mut haul, sources)?;
-        self.spans.resize(self.keys.len(), None);
-        for entry in &haul.found.entries {
-            self.spans[entry.asker.number as usize] = Some(entry.row..entry.end);
-        }
-        self.bytes = std::mem::take(&mut haul.found.bytes);
-        Ok(haul.lacking().map(|(asker, _)| asker.number as usize).collect())
+impl<'a> Column<'a> {
+    fn new(scan: &'a Scan) -> Self {
+        let (rows, slots, wanted, positions) = Default::default();
+        Self { scan, rows, slots, wanted, positions }
     }
 
-    async fn look_up(
+    fn add(
         &mut self,
-        scan: &Scan,
-        rows: Vec<usize>,
+        earlier: Option<(&[u8], KeyHash)>,
+        key: impl FnOnce() -> SqlResult<Option<Blob>>,
         sources: &impl Sources,
     ) -> SqlResult<()> {
-        let keys: Vec<_> = rows.iter().filter_map(|row| self.keys[*row].clone()).collect();
-        for (row, first) in rows.iter().zip(first_rows(scan, &keys, sources).await?) {
-            meter::make(first.as_ref().map_or(0, |first| first.len()))?;
-            self.spans[*row] = first.map(|first| keep(&mut self.bytes, &first));
-        }
-        Ok(())
-    }
-
-    pub fn is_complete(&self) -> bool {
-        !self.spans.contains(&None)
-    }
-
-    pub fn key(&self, row: usize) -> Option<&Blob> {
-        self.keys[row].as_ref()
-    }
-
-    /// Appends one row's decoration.
-    pub fn write(&self, scan: &Scan, row: usize, fields: &mut Vec<u8>) -> SqlResult<()> {
-        match &self.spans[row] {
-            Some(span) => {
-                meter::make(span.len())?;
-                fields.extend_from_slice(&self.bytes[span.start as usize..span.end as usize]);
+        let (source, definition) = (self.scan.source.id, &self.scan.source.definition);
+        let unchanged = earlier.filter(|(_, slot)| sources.changed().binary_search(slot).is_err());
+        let (row, slot) = match (unchanged, unchanged.map_or_else(key, |_| Ok(None))?, earlier) {
+            (Some((fields, slot)), ..) => (Some(Blob::copy(fields)), slot),
+            (_, None, _) => (None, NO_KEY),
+            (_, Some(key), Some((fields, slot))) if definition.order.is_empty() => {
+                // A tally's row has a count, so only one that is not there is all nulls.
+                let is_there = definition.tally.is_none()
+                    || row::fields(fields).flatten().any(|field| !field.is_null());
+                let mut row = is_there.then(|| Blob::copy(fields));
+                for change in sources.changes(source, &key) {
+                    row = definition.apply(row.as_deref(), change).map(Blob::from);
+                }
+                (row, slot)
             }
-            None => write_nulls(fields, scan.width()),
+            (_, Some(key), _) => {
+                let at = *self.positions.entry(key.clone()).or_insert(self.wanted.len());
+                self.wanted.extend((at == self.wanted.len()).then(|| (key.clone(), Vec::new())));
+                self.wanted[at].1.push(self.rows.len());
+                (None, KeyHash::of(source, &key))
+            }
+        };
+        self.rows.push(row);
+        self.slots.push(slot);
+        Ok(())
+    }
+
+    async fn find(&mut self, sources: &impl Sources) -> SqlResult<()> {
+        let (Self { scan, rows, wanted, .. }, mut haul) = (self, Haul::default());
+        let mut give = |Asker { number, .. }, row: Blob| {
+            wanted[number as usize].1.iter().for_each(|at| rows[*at] = Some(row.clone()))
+        };
+        haul.start(Wanted::OfEach(1));
+        for (number, (key, _)) in (0..).zip(wanted.iter()) {
+            haul.ask_for((scan.source.id, Asker { number, group: 0 }), &KeyRange::all(key.clone()));
+        }
+        borrow(&scan.source, &mut haul, sources)?;
+        for entry in &haul.found.entries {
+            give(entry.asker, Blob::copy(entry.row(&haul.found.bytes)));
+        }
+        let lacking =
+            haul.lacking().map(|it| (it.0, first_entry(&scan.source, Blob::copy(it.1.key))));
+        let (askers, ranges): (Vec<_>, Vec<_>) = lacking.unzip();
+        if !ranges.is_empty() {
+            let windows = askers.into_iter().zip(sources.lookup(&scan.source, &ranges).await?);
+            windows.for_each(|(asker, it)| {
+                _ = it.entries.first().map(|it| give(asker, it.row.clone()))
+            });
         }
         Ok(())
     }
-}
-
-/// The meter has counted the row, and ends a fill long before its position overflows.
-fn keep(bytes: &mut Vec<u8>, row: &[u8]) -> Range<u32> {
-    bytes.extend_from_slice(row);
-    (bytes.len() - row.len()) as u32..bytes.len() as u32
 }

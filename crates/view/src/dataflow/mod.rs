@@ -23,7 +23,6 @@
 mod aggregate;
 mod bulk;
 mod circuit;
-mod computed;
 mod decorations;
 mod float_sum;
 mod join;
@@ -53,7 +52,6 @@ use tributary_value::{SqlResult, Value, meter};
 
 pub use self::aggregate::Accumulator;
 pub use self::circuit::{Circuit, Page, calls_for_checking, starts_checked, unmatched};
-pub use self::computed::is_computed;
 pub use self::decorations::first_entry;
 pub use self::join::more_than_one_row;
 pub use self::map::elements;

@@ -50,28 +50,6 @@ impl Saving {
         Self(28.0 + reply_bytes as f32 / 1000.0)
     }
 
-    /// For a node that has all of a list's `parts`, and would have to read each.
-    pub fn of_parts(parts: usize) -> Self {
-        Self(AROUND_A_FILL / 2.0 + parts as f32)
-    }
-
-    pub fn shared_by(self, parts: usize) -> Self {
-        Self(self.0 / parts.max(1) as f32)
-    }
-
-    pub fn times(self, share: f32) -> Self {
-        Self(self.0 * share)
-    }
-
-    /// Each part's share in the cost of a fill, from its lookups and the bytes that they brought.
-    pub fn shares(parts: impl Iterator<Item = (usize, usize)>) -> Vec<f32> {
-        let mut weights: Vec<_> =
-            parts.map(|(lookups, bytes)| 1.0 + Self::of_part(lookups, bytes).0).collect();
-        let total: f32 = weights.iter().sum();
-        weights.iter_mut().for_each(|weight| *weight /= total);
-        weights
-    }
-
     /// Past the first lookups, which a fill makes however short its list is.
     fn of_part(lookups: usize, bytes_read: usize) -> Self {
         Self(Self::of_fill(100 + lookups, bytes_read).0 - Self::of_fill(100, 0).0)
@@ -80,11 +58,6 @@ impl Saving {
     /// Whether it is far more than any bookkeeping that could spare a second such fill.
     pub fn is_costly(self) -> bool {
         self.0 > 10.0 * Self::of_hop(0).0
-    }
-
-    /// Whether so many reads have lost as much as it takes to fill a small key and let it in.
-    pub fn repays_keeping(self, reads: u8) -> bool {
-        reads >= 2 && f32::from(reads) * self.0 >= 2.0 * Self::of_fill(1, 0).0
     }
 
     /// What is left for each of so many `reads` after so many `steps` at a `price` each. A result
@@ -96,14 +69,6 @@ impl Saving {
 
     pub fn score(self, reads: u8, bytes: usize) -> f32 {
         (f32::from(reads) + 0.25) * self.0 / bytes as f32
-    }
-}
-
-impl std::ops::Add for Saving {
-    type Output = Self;
-
-    fn add(self, other: Self) -> Self {
-        Self(self.0 + other.0)
     }
 }
 
@@ -263,7 +228,7 @@ impl FillCost {
     }
 
     pub fn record_parts(&self, parts: usize, lookups: usize, bytes_read: usize) {
-        self.part.record(Saving::of_part(lookups, bytes_read).shared_by(parts).0);
+        self.part.record(Saving::of_part(lookups, bytes_read).0 / parts.max(1) as f32);
     }
 
     pub fn usual_saving(&self) -> Saving {
@@ -275,7 +240,7 @@ impl FillCost {
         self.part.get() > Saving::of_hop(0).0
     }
 
-    /// Whether a list's elements are cheap and need no call, so that filling them together would save nothing.
+    /// Whether a list's elements are cheap and need no call, so that each can be run on the spot.
     pub fn has_only_local_parts(&self) -> bool {
         self.part.get() > 0.0
             && !self.has_costly_parts()
@@ -283,8 +248,9 @@ impl FillCost {
             && self.may_be_direct()
     }
 
-    pub fn saving_of_part(&self) -> Saving {
-        Saving(self.part.get())
+    /// For a list that would have to be read as so many `parts`.
+    pub fn saving_of_parts(&self, parts: usize) -> Saving {
+        Saving(AROUND_A_FILL / 2.0 + parts as f32 * (1.0 + self.part.get()))
     }
 
     /// What a fill takes, here and on the nodes that it calls.

@@ -55,36 +55,6 @@ impl Changes {
         }
     }
 
-    /// Puts before these the changes of earlier epochs, but for keys that have lost some of theirs.
-    pub fn put_after(&mut self, earlier: Changes) {
-        let Changes { by_hash, lost_keys, lost_sources, .. } = earlier;
-        for (hash, mut all) in by_hash {
-            all.retain(|(_, it)| {
-                !lost_keys.contains(&(it.source, hash)) && !lost_sources.contains(&it.source)
-            });
-            self.by_hash.entry(hash).or_default().insert_many(0, all);
-        }
-    }
-
-    /// The source and the hash of each change.
-    pub fn names(&self) -> impl Iterator<Item = (SourceId, KeyHash)> {
-        self.by_hash.iter().flat_map(|(hash, all)| all.iter().map(|(_, it)| (it.source, *hash)))
-    }
-
-    pub fn has(&self, (source, hash): (SourceId, KeyHash)) -> bool {
-        self.by_hash.get(&hash).into_iter().flatten().any(|(_, it)| it.source == source)
-    }
-
-    /// Whether it has changes to a key, and has lost none.
-    pub fn has_whole(&self, name: Name) -> bool {
-        self.has(name) && !self.lost_keys.contains(&name) && !self.lost_sources.contains(&name.0)
-    }
-
-    /// Whether a key has changed, in ways that are known or not.
-    pub fn concerns(&self, name: Name) -> bool {
-        self.has(name) || self.late_keys.contains(&name) || self.lost_keys.contains(&name)
-    }
-
     pub fn since(&self, hash: KeyHash, after: Epoch) -> impl Iterator<Item = &Dated> {
         self.by_hash.get(&hash).into_iter().flatten().filter(move |(epoch, _)| *epoch > after)
     }
@@ -127,12 +97,6 @@ impl Backlog {
     pub fn into_sorted(mut self) -> Vec<(KeyHash, Dated)> {
         self.0.sort_by_key(|(hash, (epoch, _))| (*hash, *epoch));
         self.0
-    }
-
-    /// Those of one source, in the same order.
-    pub fn of(self, source: SourceId) -> Vec<Dated> {
-        let all = self.into_sorted().into_iter().map(|(_, dated)| dated);
-        all.filter(|(_, it)| it.source == source).collect()
     }
 
     /// None if it is empty.

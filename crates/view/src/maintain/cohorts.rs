@@ -9,7 +9,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
-use tributary_schema::{Cache, CacheId};
+use rustc_hash::FxHashSet;
+use tributary_schema::{Cache, CacheId, SourceId};
 
 use super::tables::Slot;
 use crate::cache::published::CacheHandle;
@@ -21,6 +22,8 @@ pub struct Cohorts {
     living: BTreeMap<CacheId, Cohort>,
     /// None is empty. A slot may have been freed since, and be in use again.
     dead: Vec<BTreeSet<u32>>,
+    /// Those that the living read.
+    pub sources: FxHashSet<SourceId>,
 }
 
 struct Cohort {
@@ -33,6 +36,7 @@ impl Cohorts {
     pub fn join(&mut self, cache: &CacheHandle, slot: Slot, size: usize) -> Doom {
         let new = || Cohort { cache: cache.clone(), doom: Doom::default(), members: [].into() };
         let cohort = self.living.entry(cache.definition.id).or_insert_with(new);
+        self.sources.extend(&cache.definition.sources);
         cohort.members.insert(slot as u32);
         cohort.cache.keys.fetch_add(1, Relaxed);
         cohort.cache.bytes.fetch_add(size, Relaxed);
@@ -56,7 +60,13 @@ impl Cohorts {
         cohort.cache.bytes.fetch_sub(size, Relaxed);
         if cohort.members.is_empty() {
             self.living.remove(&resident.cache.definition.id);
+            self.list_sources();
         }
+    }
+
+    fn list_sources(&mut self) {
+        self.sources =
+            self.living.values().flat_map(|it| &it.cache.definition.sources).copied().collect();
     }
 
     /// Returns how many results died.
@@ -69,6 +79,7 @@ impl Cohorts {
             died += cohort.members.len();
             self.dead.push(cohort.members);
         }
+        self.list_sources();
         died
     }
 

@@ -1,6 +1,6 @@
 //! One log of changes for each source key that some reader is behind on, and that reader's place in it.
 //!
-//! A reader is a result or a cell. Its *cursor* on a key is the epoch through which it has taken that key's
+//! A reader's *cursor* on a key is the epoch through which it has taken that key's
 //! changes. What follows the cursor is [known](Standing), or has a *hole* where a pull is late or has failed.
 //! That is all there is to being parked, waiting for a shard, and having lost a change.
 //!

@@ -194,15 +194,15 @@ fn add_parts(shards: &Shards, frame: &Frame, wanted: &[Notice], parts: &mut Vec<
 }
 
 /// The epochs in which any of these keys is named with a change that does not ride along.
-pub fn pulls_of(frames: &[Arc<Frame>], hashes: &FxHashSet<KeyHash>) -> BTreeSet<(KeyHash, Epoch)> {
+pub fn pulls_of(frames: &[Arc<Frame>], names: &FxHashSet<Name>) -> BTreeSet<(Name, Epoch)> {
     let mut pulls = BTreeSet::new();
-    for frame in frames.iter().take_while(|_| !hashes.is_empty()) {
+    for frame in frames.iter().take_while(|_| !names.is_empty()) {
         let notices = frame.digest.columns().flat_map(Column::iter);
-        let bare = notices.filter(|it| it.body.is_none() && hashes.contains(&it.hash));
-        pulls.extend(bare.map(|it| (it.hash, frame.epoch)));
-        for roster in frame.digest.sweeps().iter().flat_map(|sweep| &sweep.roster) {
-            let listed = hashes.iter().filter(|hash| roster.contains(**hash));
-            pulls.extend(listed.map(|hash| (*hash, frame.epoch)));
+        let bare = notices.filter(|it| it.body.is_none()).map(|it| (it.source, it.hash));
+        pulls.extend(bare.filter(|it| names.contains(it)).map(|it| (it, frame.epoch)));
+        for sweep in frame.digest.sweeps().iter().filter(|it| it.roster.is_some()) {
+            let listed = names.iter().filter(|it| it.0 == sweep.source && sweep.may_name(it.1));
+            pulls.extend(listed.map(|name| (*name, frame.epoch)));
         }
     }
     pulls

@@ -1,22 +1,13 @@
 //! What only the maintainer knows of the resident results: their operators' state, which source
 //! keys lead to them, and what all of it weighs.
 //!
-//! Invariants: a result is [routed](super::routes) from each source key that its circuit reads. A key is watched,
-//! and may have a cell, for as long as any readable version of any page shows it. A source is in use
-//! for as long as a cache that reads it has such a version.
-//!
-//! A cell or a source is *lost* once some change to it could not be learned. The pages that depend
-//! on it are unreadable at once, but are freed only by and by, and its stale cells with the last of
-//! them. Until then nothing follows its changes, and no page that depends on it is taken in.
+//! Invariant: a result is [routed](super::routes) from each source key that its circuit reads.
 
 use std::collections::VecDeque;
-use std::collections::hash_map::Entry::Occupied;
-use std::hash::Hash;
 use std::sync::Arc;
 
-use rustc_hash::{FxHashMap, FxHashSet};
 use tributary_epoch::Epoch;
-use tributary_schema::{Blob, Cache, CacheId, Entry, KeyHash, SourceId};
+use tributary_schema::{Cache, KeyHash, SourceId};
 
 use super::changes::Weight;
 use super::cohorts::Cohorts;
@@ -24,23 +15,15 @@ use super::feed::{Cursor, Cursors, News, Run, Standing};
 use super::job::Update;
 use super::routes::Routes;
 use super::tables::{Slot, Slots, Striped};
-use crate::cache::published::CacheHandle;
-use crate::dataflow::{Page, Reroutes, Sorted};
+use crate::dataflow::{Reroutes, Sorted};
 use crate::keep::costs::{Price, Saving};
 use crate::keep::policy::{Frequency, Popularity, Tick};
 use crate::maintain::inbox::Candidate;
-use crate::resident::cells::{CellId, Cells, Content};
 use crate::resident::history::{History, Step, Version};
 use crate::resident::parking::Parking;
 use crate::resident::resting::{Resting, least_size, size_of_result};
 use crate::resident::{HOT, Resident, Residents, Shown};
 
-/// An entry of a hash table that is half full.
-const WATCH_SIZE: usize = 48;
-/// The same for a larger entry.
-const PLACE_SIZE: usize = 112;
-/// A guess at what a cell's superseded version takes until it is forgotten.
-const OLD_CELL_SIZE: usize = 112;
 /// About this many changed rows cost a step as much as all else that it does.
 const ROWS_TO_A_STEP: f32 = 8.0;
 /// Packing, or unpacking and indexing, in microseconds. It only has to tell large from small.
@@ -56,17 +39,8 @@ pub struct Inventory {
     by_hash: Striped<u64, Slot>,
     cohorts: Cohorts,
     pub routes: Routes,
-    /// How many slots of pages show each key.
-    watched: Striped<CellId, u32>,
-    lost_cells: FxHashSet<CellId>,
-    lost_sources: FxHashSet<SourceId>,
-    /// How many readable versions of pages each cache has, and how many of those caches read each source.
-    pages: FxHashMap<CacheId, u32>,
-    sources: FxHashMap<SourceId, u32>,
-    /// Where each cell's row is among its key's, if that may have several.
-    places: Striped<CellId, Blob>,
     /// Versions whose predecessors are still readable, oldest first.
-    superseding: VecDeque<Superseding>,
+    superseding: VecDeque<Arc<Version<Shown>>>,
     /// How many of them are new since any were last dropped.
     newly_superseding: usize,
     /// No read before this epoch needs an answer.
@@ -93,8 +67,6 @@ pub struct Held {
     price: Option<Price>,
     /// Of its state, its routes and its latest page.
     size: usize,
-    /// How many its latest page has.
-    slots: u32,
 }
 
 /// How far a result is behind its routes.
@@ -105,15 +77,10 @@ struct Lag {
     parked_at: Option<Epoch>,
 }
 
-enum Superseding {
-    Page(CacheHandle, Arc<Version<Shown>>),
-    Cell(Arc<Version<Content>>),
-}
-
 impl Held {
     pub fn score(&self, now: Tick) -> f32 {
         // Others may be behind the same changes, but any of them may be the last.
-        let size = self.size + self.put_off().bytes + self.slots as usize * WATCH_SIZE / 2;
+        let size = self.size + self.put_off().bytes;
         let reads = self.resident.reads.get(now);
         let price = self.resident.cache.fill_cost.as_saving(self.price_of_one());
         self.saving.less_upkeep(reads, self.steps.get(), price).score(reads, size)
@@ -146,8 +113,13 @@ impl Held {
         let Resident { reads, parking, cache, .. } = &*self.resident;
         let fill = || self.price_without().time().max(cache.fill_cost.usual());
         !parking.is_parked()
-            && reads.is_recent()
+            && (reads.is_recent() || self.is_only_decorations())
             && reads.pays_for(self.steps.get(), self.price_of_one(), fill())
+    }
+
+    /// As a count is. Its steps are trifles that need no lookup, and its keys lead to few other results.
+    fn is_only_decorations(&self) -> bool {
+        self.keys.len() == self.resident.history.latest().value.page.slots.len()
     }
 
     pub fn is_busy(&self) -> bool {
@@ -210,15 +182,6 @@ impl Held {
     }
 }
 
-impl Superseding {
-    fn end(&self) -> Epoch {
-        match self {
-            Self::Page(_, version) => version.step.end,
-            Self::Cell(version) => version.step.end,
-        }
-    }
-}
-
 /// A step for so many rows, as a multiple of one for a single row.
 fn weight_of(rows: usize) -> f32 {
     1.0 + rows.saturating_sub(1) as f32 / ROWS_TO_A_STEP
@@ -243,12 +206,6 @@ impl Inventory {
             by_hash: Striped::new(budget),
             cohorts: Cohorts::default(),
             routes,
-            watched: Striped::new(budget),
-            lost_cells: FxHashSet::default(),
-            lost_sources: FxHashSet::default(),
-            pages: FxHashMap::default(),
-            sources: FxHashMap::default(),
-            places: Striped::new(budget),
             superseding: VecDeque::new(),
             newly_superseding: 0,
             horizon: Epoch(0),
@@ -258,12 +215,7 @@ impl Inventory {
     }
 
     pub fn bytes(&self) -> usize {
-        let held = self.bytes
-            + self.superseded_bytes
-            + self.routes.feed.bytes()
-            + self.watched.len() * WATCH_SIZE
-            + self.places.len() * PLACE_SIZE;
-        with_holes(held)
+        with_holes(self.bytes + self.superseded_bytes + self.routes.feed.bytes())
     }
 
     pub fn superseded_bytes(&self) -> usize {
@@ -272,11 +224,7 @@ impl Inventory {
 
     /// Whether anything here may depend on a source.
     pub fn uses(&self, source: SourceId) -> bool {
-        self.sources.contains_key(&source) && !self.is_lost(source)
-    }
-
-    pub fn is_lost(&self, source: SourceId) -> bool {
-        self.lost_sources.contains(&source)
+        self.cohorts.sources.contains(&source)
     }
 
     /// Makes some caches' results [dead](super::cohorts), and returns how many they were.
@@ -293,35 +241,7 @@ impl Inventory {
     /// Whether there are dead results, or versions that nobody needs.
     pub fn has_leftovers(&self) -> bool {
         self.cohorts.has_dead()
-            || self.superseding.front().is_some_and(|it| it.end() <= self.horizon)
-    }
-
-    /// Every result that reads one of them must be dead.
-    pub fn lose_sources(&mut self, is_lost: impl Fn(SourceId) -> bool) {
-        self.lost_sources.extend(self.sources.keys().filter(|source| is_lost(**source)));
-    }
-
-    /// Returns whether any page shows it, unless it was lost before.
-    pub fn lose_cell(&mut self, id: CellId, step: Step) -> bool {
-        let is_watched = self.is_watched(id);
-        if is_watched {
-            self.lost_cells.insert(id);
-            self.note_cell(self.residents.cells.lose(id, step));
-        }
-        is_watched
-    }
-
-    /// Whether a page depends on nothing that is lost.
-    pub fn may_hold(&self, cache: &CacheHandle, page: &Page) -> bool {
-        let Cache { sources, plan, .. } = &*cache.definition;
-        let shows_lost = || page.cells(plan).any(|id| self.lost_cells.contains(&id));
-        !sources.iter().any(|source| self.is_lost(*source))
-            && (self.lost_cells.is_empty() || !shows_lost())
-    }
-
-    pub fn shows_lost_cell(&self, slot: Slot) -> bool {
-        let Resident { cache, history, .. } = &*self.results[slot].resident;
-        !self.may_hold(cache, &history.latest().value.page)
+            || self.superseding.front().is_some_and(|it| it.step.end <= self.horizon)
     }
 
     /// Whether it was read in the last second.
@@ -421,20 +341,6 @@ impl Inventory {
         held.resident.cache.upkeep.record(spent, price);
     }
 
-    pub fn is_watched(&self, id: CellId) -> bool {
-        self.watched.get(&id).is_some() && !self.is_lost(id.0) && !self.lost_cells.contains(&id)
-    }
-
-    /// Every key that a page shows, in no order, and how many they are.
-    pub fn watched_keys(&self) -> (impl Iterator<Item = KeyHash>, usize) {
-        (self.watched.keys().map(|(_, hash)| *hash), self.watched.len())
-    }
-
-    /// How many slots of readable pages show a key.
-    pub fn showings(&self, id: CellId) -> usize {
-        self.watched.get(&id).map_or(0, |count| *count as usize)
-    }
-
     /// Routes changes to a candidate. Readers do not see it until it is inserted in the table, which
     /// must wait for the end of `step`.
     pub fn add(&mut self, candidate: Candidate, reads: u8, step: Step, is_needed: bool) -> Slot {
@@ -449,10 +355,8 @@ impl Inventory {
         let heard = epoch.max(step.start);
         let crowds = distinct(keys.iter()).filter(|hash| self.routes.add(*hash, slot));
         let crowds = crowds.map(|hash| (hash, heard)).collect();
-        self.watch(&cache, &page);
         self.bytes += size;
         let parking = Parking::new(self.cohorts.join(&cache, slot, size), self.residents.quarter());
-        let slots = page.slots.len() as u32;
         let history = History::new(step, Shown::new(page));
         let reads = Popularity::new(reads, self.residents.now());
         parking.set_heard(heard);
@@ -475,7 +379,6 @@ impl Inventory {
             steps: Frequency::default(),
             price: None,
             size,
-            slots,
         };
         if !held.crowds.is_empty() {
             held.publish_signals(&self.routes);
@@ -488,11 +391,8 @@ impl Inventory {
     pub fn update(&mut self, slot: Slot, step: Step, update: Update, heard: Epoch) -> Vec<KeyHash> {
         let resident = self.results[slot].resident.clone();
         if let Some(page) = update.page {
-            self.watch(&resident.cache, &page);
-            self.results[slot].slots = page.slots.len() as u32;
             self.superseded_bytes += least_size(&resident.history.latest().value.page);
-            let version = resident.history.push(step, Shown::new(page));
-            self.superseding.push_back(Superseding::Page(resident.cache.clone(), version));
+            self.superseding.push_back(resident.history.push(step, Shown::new(page)));
             self.newly_superseding += 1;
         }
         let mut reroutes = update.reroutes;
@@ -549,39 +449,6 @@ impl Inventory {
         new
     }
 
-    pub fn cells(&self) -> &Cells {
-        &self.residents.cells
-    }
-
-    pub fn place_of_cell(&self, id: CellId) -> Blob {
-        self.places.get(&id).cloned().unwrap_or_default()
-    }
-
-    pub fn set_cell(&mut self, id: CellId, key: &[u8], step: Step, first: Option<Entry>) {
-        if self.is_watched(id) {
-            let placed = first.as_ref().filter(|first| !first.place.is_empty());
-            if let Some(first) = placed {
-                self.places.insert(id, Blob::copy(&first.place));
-            }
-            let row = first.as_ref().map(|first| &*first.row);
-            self.note_cell(self.residents.cells.set(id, key, step, row));
-        }
-    }
-
-    /// Has some cells override nothing after `step`. Every page that shows one must be stale.
-    pub fn reset_cells(&mut self, is_lost: impl Fn(CellId) -> bool, step: Step) {
-        let ids = self.watched.keys().filter(|id| is_lost(**id) && self.is_watched(**id));
-        for id in Vec::from_iter(ids.copied()) {
-            self.residents.cells.reset(id, step).into_iter().for_each(|it| self.note_cell(it));
-        }
-    }
-
-    fn note_cell(&mut self, (version, growth): (Arc<Version<Content>>, isize)) {
-        self.bytes = self.bytes.wrapping_add_signed(growth) + OLD_CELL_SIZE;
-        self.superseding.push_back(Superseding::Cell(version));
-        self.newly_superseding += 1;
-    }
-
     pub fn remove(&mut self, slot: Slot) -> Arc<Resident> {
         let Held { resident, keys, size, lag, .. } = self.results.remove(slot);
         lag.into_iter().for_each(|lag| self.routes.feed.release(lag.cursors));
@@ -589,8 +456,6 @@ impl Inventory {
         self.by_hash.remove(&resident.key.hash);
         distinct(keys.iter()).for_each(|hash| _ = self.routes.remove(hash, slot));
         resident.parking.set_evicted();
-        // Its earlier versions keep their cells until they are forgotten in their turn.
-        self.release(&resident.cache, &resident.history.latest().value);
         self.bytes -= size;
         self.cohorts.leave(&resident, slot, size);
         resident
@@ -607,67 +472,11 @@ impl Inventory {
 
     /// Drops the oldest version, unless a read may need it. Returns whether it did.
     pub fn forget_one(&mut self) -> bool {
-        match self.superseding.pop_front_if(|it| it.end() <= self.horizon) {
-            Some(Superseding::Page(cache, version)) => {
-                let earlier = version.forget_earlier().expect("it superseded one");
-                self.release(&cache, &earlier.value);
-                self.superseded_bytes -= least_size(&earlier.value.page);
-            }
-            Some(Superseding::Cell(version)) => {
-                version.forget_earlier();
-                self.bytes -= OLD_CELL_SIZE;
-            }
-            None => return false,
-        }
+        let Some(version) = self.superseding.pop_front_if(|it| it.step.end <= self.horizon) else {
+            return false;
+        };
+        let earlier = version.forget_earlier().expect("it superseded one");
+        self.superseded_bytes -= least_size(&earlier.value.page);
         true
     }
-
-    fn watch(&mut self, cache: &CacheHandle, page: &Page) {
-        let cache = &cache.definition;
-        for id in page.cells(&cache.plan) {
-            match self.watched.get_mut(&id) {
-                Some(count) => *count += 1,
-                None => _ = self.watched.insert(id, 1),
-            }
-        }
-        let pages = self.pages.entry(cache.id).or_default();
-        if *pages == 0 {
-            cache.sources.iter().for_each(|source| *self.sources.entry(*source).or_default() += 1);
-        }
-        *pages += 1;
-    }
-
-    fn release(&mut self, cache: &CacheHandle, shown: &Shown) {
-        let cache = &cache.definition;
-        shown.retire();
-        shown.drop_reply();
-        for id in shown.page.cells(&cache.plan) {
-            let count = self.watched.get_mut(&id).expect("a page is counted until it is released");
-            *count -= 1;
-            if *count == 0 {
-                self.watched.remove(&id);
-                self.lost_cells.remove(&id);
-                self.places.remove(&id);
-                self.bytes -= self.residents.cells.remove(id);
-            }
-        }
-        if count_down(&mut self.pages, cache.id) {
-            for source in cache.sources.iter().filter(|it| count_down(&mut self.sources, **it)) {
-                self.lost_sources.remove(source);
-            }
-        }
-    }
-}
-
-/// Returns whether that was the last.
-fn count_down<K: Hash + Eq>(counts: &mut FxHashMap<K, u32>, key: K) -> bool {
-    let Occupied(mut count) = counts.entry(key) else {
-        unreachable!("a page is counted until it is released");
-    };
-    *count.get_mut() -= 1;
-    let was_last = *count.get() == 0;
-    if was_last {
-        count.remove();
-    }
-    was_last
 }

@@ -14,7 +14,7 @@ use tributary_value::{Meter, SqlError, SqlResult, SqlState, row};
 use super::changes::{Backlog, Since, Upqueries};
 use super::tables::Slot;
 use crate::dataflow::shared::Subplans;
-use crate::dataflow::{Page, Reroutes, Sources};
+use crate::dataflow::{Page, Reroutes};
 use crate::keep::costs::{Price, Saving, timed};
 use crate::resident::Resident;
 use crate::resident::history::Step;
@@ -70,8 +70,6 @@ pub struct Update {
     pub reroutes: Reroutes,
     /// None if the result needs no new version.
     pub page: Option<Arc<Page>>,
-    /// Whether that page is exact at the job's end without the cells.
-    pub stands_alone: bool,
     /// If it was computed afresh: all the keys that it now reads, and what its fill cost.
     pub afresh: Option<(Box<[KeyHash]>, Saving)>,
 }
@@ -79,7 +77,7 @@ pub struct Update {
 impl From<Refilled> for Update {
     fn from(Refilled { state, keys, page, saving }: Refilled) -> Self {
         let (reroutes, afresh) = (Reroutes::new(), Some((keys, saving)));
-        Self { state, reroutes, page: Some(page), stands_alone: true, afresh }
+        Self { state, reroutes, page: Some(page), afresh }
     }
 }
 
@@ -102,7 +100,7 @@ impl Job {
             return refilled.into();
         }
         tokio::time::sleep(REFILL_PAUSE).await;
-        Update { state, reroutes: Reroutes::new(), page: None, stands_alone: false, afresh: None }
+        Update { state, reroutes: Reroutes::new(), page: None, afresh: None }
     }
 
     async fn update(self) -> SqlResult<Update> {
@@ -120,30 +118,16 @@ impl Job {
         let (mut circuit, weight) = self.state.wake(self.is_busy);
         let sharing = self.resident.cache.sharing(&self.subplans, self.step.end);
         let since = Since::new(self.backlog, &self.upqueries, sharing);
-        // By the time that nobody has waited for a job, the cells may have forgotten its epoch.
-        let redecorates = !self.is_awaited && !plan.decorations.is_empty();
-        let stepping = async {
-            let mut stepped = circuit.step(plan, &args, &old, weight.is_some(), &since).await?;
-            let mut stands_alone = plan.decorations.is_empty();
-            if redecorates {
-                // Without this the page is still right once it is unparked, and has the cells again.
-                let page = stepped.page.as_ref().unwrap_or(&old);
-                if let Some(page) = since.attempt(page.redecorated(plan, &args, &since)).await {
-                    (stepped.page, stands_alone) = (Some(page), true);
-                }
-            }
-            Ok((stepped, stands_alone))
-        };
+        let stepping = circuit.step(plan, &args, &old, weight.is_some(), &since);
         let meter = Meter::new(self.most_steps * if self.is_awaited { 1 } else { LEEWAY });
         let (stepped, took) = timed(meter.supervise(|_| Ok(()), stepping)).await;
-        let (stepped, stands_alone) = stepped?;
+        let stepped = stepped?;
         Ok(Update {
             state: Resting::after_step(circuit, weight, took.steps),
             reroutes: stepped.reroutes,
             // A page that ends as it began may have differed in between, so it gets a version all
             // the same, which moves a read inside the step up to its end.
             page: stepped.page.map(Arc::new).or(self.is_blurred.then_some(old)),
-            stands_alone,
             afresh: None,
         })
     }

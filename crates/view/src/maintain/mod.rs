@@ -7,7 +7,6 @@
 
 mod arrears;
 pub mod barrier;
-mod cell_steps;
 mod changes;
 mod cohorts;
 mod credit;
@@ -16,7 +15,6 @@ mod gather;
 pub mod inbox;
 mod inventory;
 mod job;
-mod late_cells;
 mod pulls;
 #[cfg(test)]
 pub mod races;
@@ -37,12 +35,12 @@ use tributary_epoch::{Epoch, Frame, Gone, Schema};
 use tributary_host::Bug;
 use tributary_host::workers::{COSTLY, aside_if_costly};
 use tributary_host::{Counter, Gauge};
-use tributary_schema::{Cache, CacheId, KeyHash, SourceId};
+use tributary_schema::{Cache, CacheId, Catalog};
 
+use self::changes::Name;
 use self::credit::Credit;
 use self::feed::Feed;
 use self::inventory::Inventory;
-use self::late_cells::LateCells;
 use self::pulls::Pulls;
 use self::rounds::Rounds;
 use self::routes::Routes;
@@ -54,7 +52,6 @@ use crate::cache::{Caches, was_dropped};
 use crate::config::{Config, Thresholds};
 use crate::keep::Keeping;
 use crate::maintain::inbox::{Candidate, Offers};
-use crate::resident::cells::CellId;
 use crate::resident::history::Step;
 use crate::resident::resting::Resting;
 use crate::serve::Refiller;
@@ -102,7 +99,6 @@ pub struct Maintainer {
     chores: Chores,
     rounds: Rounds,
     pulls: Pulls,
-    late_cells: LateCells,
     /// Drives the sampling of victims.
     random: u64,
     evictions: Counter,
@@ -137,7 +133,6 @@ impl Maintainer {
             chores: Chores::default(),
             rounds: Rounds::default(),
             pulls: Pulls::new(keeping.inbox.is_wanted.clone()),
-            late_cells: LateCells::default(),
             random: host.random(),
             evictions: host.metrics().counter("tributary_evictions_total", "Results evicted."),
             inconsistencies: host.metrics().counter(
@@ -228,7 +223,7 @@ impl Maintainer {
         let wanted = std::mem::take(&mut *keeping.inbox.wanted.lock());
         let mut arrivals = Arrivals { wanted, ..Arrivals::default() };
         let mut announced = Vec::new();
-        let has_lost_changes = match frames {
+        match frames {
             Ok(frames) => {
                 let news = &frames[frames.partition_point(|it| it.epoch <= step.start)..];
                 announced = evictions(news);
@@ -241,15 +236,10 @@ impl Maintainer {
             }
             Err(Gone) => {
                 tracing::warn!("fell behind the retained epochs, so every view starts again");
-                self.lose_sources(|_| true);
                 self.evict_caches(|_| true);
-                true
             }
-        };
-        residents.set_done(step.end);
-        if has_lost_changes {
-            self.inventory.forget_before(step.end);
         }
+        residents.set_done(step.end);
         let new = arrivals.results.iter().filter(|(_, arrival)| arrival.unheard.is_none());
         for held in new.filter_map(|(slot, _)| self.inventory.results().get(*slot)) {
             residents.insert(held.resident.clone());
@@ -286,10 +276,11 @@ impl Maintainer {
     /// Drops a snapshot's fill if it lacks a change that would be pulled again, to a key that resident
     /// results read. Every write would wait for that pull, and an old snapshot seldom repays that.
     fn decline_repeated_pulls(&self, candidates: &mut Vec<Candidate>) {
-        let shared = |it: &Candidate| -> Vec<KeyHash> {
-            let routed = it.keys.iter().copied().filter(|it| self.inventory.routes.is_read(*it));
-            let cells = it.page.cells(&it.cache.definition.plan);
-            routed.chain(cells.filter(|id| self.inventory.is_watched(*id)).map(|id| id.1)).collect()
+        let shared = |it: &Candidate| -> Vec<Name> {
+            let routed = it.keys.iter().filter(|it| self.inventory.routes.is_read(**it));
+            routed
+                .flat_map(|hash| it.cache.definition.sources.iter().map(|it| (*it, *hash)))
+                .collect()
         };
         let old = || candidates.iter().filter(|it| it.epoch < it.began);
         let (after, through) = (old().map(|it| it.epoch).min(), old().map(|it| it.began).max());
@@ -298,7 +289,7 @@ impl Maintainer {
         let pulls = gather::pulls_of(&frames, &old().flat_map(shared).collect());
         candidates.retain(|it| {
             let (first, last) = (Epoch(it.epoch.0 + 1), it.began);
-            let is_pulled = |hash| pulls.range((hash, first)..=(hash, last)).next().is_some();
+            let is_pulled = |name| pulls.range((name, first)..=(name, last)).next().is_some();
             first > last || !shared(it).into_iter().any(is_pulled)
         });
     }
@@ -344,7 +335,6 @@ impl Maintainer {
         let size = candidate.size();
         let policy = &self.keeping.policy;
         policy.admits(candidate.saving, policy.estimate(candidate.key.hash), size)
-            && self.inventory.may_hold(&candidate.cache, &candidate.page)
             && self.schema.catalog.caches.contains_key(&candidate.cache.definition.id)
     }
 
@@ -358,7 +348,7 @@ impl Maintainer {
         let is_unrolled = self.keeping.host.has_bug(Bug::FillNotRolledForward);
         let epoch = if is_unrolled { step.end } else { candidate.epoch };
         let reads = self.keeping.policy.estimate(candidate.key.hash);
-        arrivals.listen_since(epoch, step, candidate.keys.iter().chain(&candidate.page.slots));
+        arrivals.listen_since(epoch, step, candidate.keys.iter());
         // A node that has no time for a cache's circuits builds only those that it needs.
         let is_needed = self.keeping.prefers_pages(&candidate.cache);
         let slot = self.inventory.add(Candidate { epoch, ..candidate }, reads, step, is_needed);
@@ -369,9 +359,9 @@ impl Maintainer {
     fn follow_schema(&mut self) {
         let schema = self.keeping.cluster.schema().clone();
         if schema.catalog.version != self.schema.catalog.version {
-            self.evict_caches(|cache| !schema.catalog.caches.contains_key(&cache.id));
-            self.lose_sources(|source| !schema.catalog.sources.contains_key(&source));
-            self.inventory.forget_before(self.keeping.residents.done());
+            let Catalog { caches, sources, .. } = &*schema.catalog;
+            let has_sources = |it: &Cache| it.sources.iter().all(|it| sources.contains_key(it));
+            self.evict_caches(|cache| !caches.contains_key(&cache.id) || !has_sources(cache));
             self.evict_pages(|id| was_dropped(id, &schema.catalog));
             self.caches.forget_dropped(&schema.catalog);
         }
@@ -417,19 +407,6 @@ impl Maintainer {
     fn drop_aside(&self, all: Vec<impl Send + 'static>) {
         if !all.is_empty() {
             self.keeping.host.spawn(aside_if_costly(COSTLY, Box::pin(async { drop(all) })));
-        }
-    }
-
-    /// Evicts all that depends on the sources whose changes are no longer known.
-    fn lose_sources(&mut self, is_lost: impl Fn(SourceId) -> bool) {
-        self.evict_caches(|cache| cache.sources.iter().any(|source| is_lost(*source)));
-        self.inventory.lose_sources(is_lost);
-    }
-
-    /// No page that shows one of these can be read past the start of `step`. Each is evicted later.
-    fn lose_cells(&mut self, lost: impl IntoIterator<Item = CellId>, step: Step) {
-        if lost.into_iter().filter(|id| self.inventory.lose_cell(*id, step)).count() > 0 {
-            self.chores.search.start();
         }
     }
 }

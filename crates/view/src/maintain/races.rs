@@ -1,7 +1,7 @@
 //! Hits against an inventory that parks, publishes, trims and evicts: in every gap between a hit's loads,
 //! and on real threads as fast as it can.
 //!
-//! The result has two numbers, one in its page and one in a cell. One write at each odd epoch sets
+//! The result has two numbers, one of its body and one of a decoration. One write at each odd epoch sets
 //! both to that epoch, so every answer can be checked against its label.
 
 use std::cell::RefCell;
@@ -12,9 +12,9 @@ use std::sync::{Arc, Barrier};
 
 use bytes::BytesMut;
 use tributary_epoch::Epoch;
-use tributary_schema::{CacheId, Catalog, KeyHash};
+use tributary_schema::{CacheId, Catalog};
 use tributary_sql::{Statement, apply_ddl, bind, parse};
-use tributary_value::{Expr, Value, key, row};
+use tributary_value::{Expr, Value, row};
 
 use super::feed::Feed;
 use super::inventory::Inventory;
@@ -35,10 +35,9 @@ const SQL: &str = "CREATE TABLE u (id bigint PRIMARY KEY, n bigint);
     CREATE TABLE t (id bigint PRIMARY KEY, u bigint, n bigint);
     SELECT t.n, u.n FROM t LEFT JOIN u ON u.id = t.u WHERE t.id = $1";
 const ARGS: [Value; 1] = [Value::Int(1)];
-const CELL: KeyHash = KeyHash(7);
 const WRITES: u64 = 300_000;
 /// How many times the writer [goes on](Writer::go_on) for each.
-const MOVES: u64 = 7;
+const MOVES: u64 = 6;
 const READERS: usize = 4;
 
 fn cache() -> CacheHandle {
@@ -88,10 +87,9 @@ impl Writer {
 
     fn page(&self, n: u64) -> Arc<Page> {
         Arc::new(Page {
-            computed: Box::default(),
             rows: 1,
             fields: row::encode(&self.fields(n)).into(),
-            slots: [CELL].into(),
+            slots: Box::default(),
         })
     }
 
@@ -116,7 +114,7 @@ impl Writer {
     fn update(&mut self, slot: Slot, n: u64, end: u64) {
         let (step, page) = (Step { start: Epoch(n - 1), end: Epoch(end) }, Some(self.page(n)));
         let (state, reroutes) = (Resting::Packed(Box::default(), 0), Vec::new());
-        let update = Update { state, reroutes, page, stands_alone: false, afresh: None };
+        let update = Update { state, reroutes, page, afresh: None };
         self.inventory.update(slot, step, update, step.end);
     }
 
@@ -131,25 +129,16 @@ impl Writer {
             0 if is_killed => _ = self.inventory.kill(|_| true),
             0 if is_put_off => self.inventory.park(slot, step.start),
             0 => self.update(slot, n, n),
-            1 => self.set_cell(n, step),
-            2 => self.residents.set_done(step.end),
-            3 => self.inventory.forget_before(step.end),
-            4 if is_lost => _ = self.inventory.remove(slot),
-            4 if self.inventory.catch_up(slot, step.end) => self.update(slot, n, n + 1),
-            4 => {}
-            5 => self.residents.set_done(Epoch(n + 1)),
+            1 => self.residents.set_done(step.end),
+            2 => self.inventory.forget_before(step.end),
+            3 if is_lost => _ = self.inventory.remove(slot),
+            3 if self.inventory.catch_up(slot, step.end) => self.update(slot, n, n + 1),
+            3 => {}
+            4 => self.residents.set_done(Epoch(n + 1)),
             _ if is_lost => self.admit(n),
             _ => self.inventory.results()[slot].resident.parking.unmark(),
         }
         self.moves += 1;
-    }
-
-    fn set_cell(&mut self, n: u64, step: Step) {
-        let (mut key, plan) = (Vec::new(), &self.cache.definition.plan);
-        key::write_all(&mut key, &ARGS);
-        let row = row::encode(&self.fields(n)[plan.body.width()..]).into();
-        let entry = tributary_schema::Entry { place: Default::default(), row };
-        self.inventory.set_cell((plan.decorations[0].source.id, CELL), &key, step, Some(entry));
     }
 }
 
@@ -224,18 +213,18 @@ fn a_key_is_not_given_the_result_of_another_with_its_hash() {
     }
 }
 
-/// Whether or not its cache still has a handle.
 #[test]
-fn a_source_is_heard_while_any_version_of_a_page_may_be_read() {
-    let mut writer = Writer::new(cache());
-    let slot = writer.slot;
-    let sources = writer.cache.definition.sources.clone();
-    writer.update(slot, 3, 3);
-    writer.inventory.remove(slot);
-    assert!(sources.iter().all(|source| writer.inventory.uses(*source)));
-    writer.residents.set_done(Epoch(3));
-    writer.inventory.forget_before(Epoch(3));
-    assert!(!sources.iter().any(|source| writer.inventory.uses(*source)));
+fn a_source_is_heard_while_a_result_that_reads_it_lives() {
+    for kills in [false, true] {
+        let Writer { cache, mut inventory, slot, .. } = Writer::new(cache());
+        assert!(cache.definition.sources.iter().all(|source| inventory.uses(*source)));
+        if kills {
+            _ = inventory.kill(|_| true)
+        } else {
+            _ = inventory.remove(slot)
+        }
+        assert!(!cache.definition.sources.iter().any(|source| inventory.uses(*source)));
+    }
 }
 
 #[test]

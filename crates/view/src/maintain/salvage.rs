@@ -14,18 +14,12 @@ use tributary_epoch::Span;
 use tributary_schema::{KeyHash, SourceId};
 use tributary_shard::{Abridged, Selection, Shards};
 
-use super::inventory::{Held, Inventory};
+use super::inventory::Inventory;
 
 /// They make a question of 40 KiB, which a link of 1 Mbit/s carries in a third of a second.
 const MOST_KEYS: usize = 4096;
 
 pub type Keys = FxHashSet<KeyHash>;
-
-/// All that a result depends on: the keys of its circuit, and of the cells that it shows.
-pub fn keys_of(held: &Held) -> Vec<KeyHash> {
-    let latest = held.resident.history.latest();
-    held.keys().chain(&latest.value.page.slots).copied().collect()
-}
 
 /// The keys of as many of the results that are being read as fit, the most read first.
 pub fn keys_in_demand(inventory: &Inventory) -> Keys {
@@ -36,9 +30,9 @@ pub fn keys_in_demand(inventory: &Inventory) -> Keys {
     // Readers raise the counts meanwhile.
     read.sort_by_cached_key(|held| Reverse(held.resident.reads.count.get()));
     let mut keys = Keys::default();
-    for more in read.into_iter().take(MOST_KEYS).map(keys_of) {
-        if keys.len() + more.len() <= MOST_KEYS {
-            keys.extend(more);
+    for held in read.into_iter().take(MOST_KEYS) {
+        if keys.len() + held.keys().count() <= MOST_KEYS {
+            keys.extend(held.keys());
         }
     }
     keys

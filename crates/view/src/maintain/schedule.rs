@@ -449,13 +449,10 @@ impl Maintainer {
         let update = self.account_for(outcome).and_then(|it| self.unless_stale(slot, own.end, it));
         let Some(mut update) = update else { return };
         let page = update.page.get_or_insert_with(|| resident.history.latest().value.page.clone());
-        let page = page.clone();
-        if update.stands_alone {
-            resident.parking.hand_out((own.end, page.clone()));
-        }
+        resident.parking.hand_out((own.end, page.clone()));
         let whole = Step { start: own.start, end: step.end };
         let unheard = self.inventory.update(slot, whole, update, step.start);
-        arrivals.listen_since(own.end, step, unheard.iter().chain(&page.slots));
+        arrivals.listen_since(own.end, step, unheard.iter());
         arrivals.results.insert(slot, Arrival { exact_at: own.end, unheard: Some(unheard) });
     }
 
@@ -478,9 +475,7 @@ impl Maintainer {
             tracing::error!(cache, %error, "evicted a result whose state was inconsistent");
             self.inconsistencies.increment();
         }
-        // The search for the pages that show a lost cell may have passed this one.
-        let may_hold = |page: &Arc<_>| self.inventory.may_hold(&resident.cache, page);
-        let update = update.ok().filter(|update| update.page.as_ref().is_none_or(may_hold));
+        let update = update.ok();
         let sizes = update.as_ref().map(|it| self.inventory.results()[slot].size_after(it));
         let largest = self.config.budget / LARGEST_SHARE;
         let fits = sizes.is_some_and(|(size, growth)| size <= largest && self.reserve(growth));

@@ -3,30 +3,26 @@
 //! Such a result is *stale*. It stays resident, so its readers are owed their answers, and it is computed afresh in its
 //! place when it is next read. If the source cannot be read yet, it stays as it is.
 //!
-//! Invariant: a stale result is parked, takes no changes, and none of its pages is read again. So the source's cells
-//! can start anew, from the copies in the pages that are yet to be made.
+//! Invariant: a stale result is parked, takes no changes, and none of its pages is read again.
 
 use tributary_epoch::Epoch;
 
 use super::Maintainer;
-use super::changes::{Changes, Name};
+use super::changes::Changes;
 use super::inventory::Held;
 use super::job::Update;
-use super::salvage::keys_of;
 use super::tables::Slot;
 use crate::resident::history::Step;
 
 impl Maintainer {
-    /// For the sources that `changes` has lost. What else it has of those is of no use, and is taken out.
-    pub(super) fn make_stale(&mut self, changes: &mut Changes, step: Step) {
-        let Changes { by_hash, lost_sources, salvaged, .. } = changes;
-        let is_lost =
-            |(source, hash): Name| lost_sources.contains(&source) && !salvaged.contains(&hash);
+    /// For the sources that `changes` has lost.
+    pub(super) fn make_stale(&mut self, changes: &Changes, step: Step) {
+        let Changes { lost_sources, salvaged, .. } = changes;
         // One that is away in a job may come back with other keys.
         let is_salvaged = |it: &Held| {
             !salvaged.is_empty()
                 && it.state.is_some()
-                && keys_of(it).iter().all(|key| salvaged.contains(key))
+                && it.keys().all(|key| salvaged.contains(key))
         };
         let mut next = 0;
         while let Some(slot) = self.inventory.results().first_from(next) {
@@ -37,8 +33,6 @@ impl Maintainer {
                 self.inventory.park(slot, step.start);
             }
         }
-        self.inventory.reset_cells(is_lost, step);
-        by_hash.iter_mut().for_each(|(hash, all)| all.retain(|it| !is_lost((it.1.source, *hash))));
     }
 
     /// For a job that took a result to `end`. Returns its `update`, unless the result is still stale.

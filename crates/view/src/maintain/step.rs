@@ -11,7 +11,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use tokio::time::Instant;
 use tributary_epoch::{Epoch, Frame};
 use tributary_host::Bug;
 use tributary_schema::{Catalog, KeyHash, SourceId};
@@ -19,7 +18,6 @@ use tributary_shard::Sieve;
 
 use super::Maintainer;
 use super::arrears::Behind;
-use super::cell_steps::CellSteps;
 use super::changes::{Changes, Upqueries};
 use super::feed::{News, Run, Standing};
 use super::gather::{Interest, Late, gather};
@@ -28,7 +26,6 @@ use super::routes::raise;
 use super::salvage::{Keys, keys_in_demand};
 use super::tables::Slot;
 use crate::resident::Resident;
-use crate::resident::cells::CellId;
 use crate::resident::history::Step;
 use crate::resident::parking::Signal;
 
@@ -96,8 +93,8 @@ fn work_of(works: &mut Works, slot: Slot, start: Epoch) -> &mut Work {
 }
 
 impl Interest for Inventory {
-    fn wants_key(&self, source: SourceId, hash: KeyHash, _: Epoch) -> bool {
-        self.is_watched((source, hash)) || self.routes.is_read(hash) && !self.is_lost(source)
+    fn wants_key(&self, _: SourceId, hash: KeyHash, _: Epoch) -> bool {
+        self.routes.is_read(hash)
     }
 
     fn wants_source(&self, source: SourceId) -> bool {
@@ -113,21 +110,20 @@ impl Interest for Inventory {
     }
 
     fn sieve(&self, most_bytes: usize) -> Sieve {
-        let ((routed, routes), (watched, cells)) = (self.routes.keys(), self.watched_keys());
-        Sieve::new(routed.chain(watched), routes + cells, most_bytes)
+        let (keys, count) = self.routes.keys();
+        Sieve::new(keys, count, most_bytes)
     }
 }
 
 impl Maintainer {
-    /// `frames` run from the earliest newcomer's fill to the end of `step`. Returns whether any
-    /// change was lost, in which case earlier versions of pages may be keeping lost cells alive.
+    /// `frames` run from the earliest newcomer's fill to the end of `step`.
     pub(super) async fn step(
         &mut self,
         step: Step,
         frames: &[Arc<Frame>],
         arrivals: &mut Arrivals,
         catalog: &Catalog,
-    ) -> bool {
+    ) {
         let (shards, thresholds) = (self.keeping.shards.clone(), self.config.thresholds);
         let (passed, frames) = frames.split_at(frames.partition_point(|it| it.epoch <= step.start));
         self.tolerate_excess();
@@ -139,13 +135,16 @@ impl Maintainer {
         if self.keeping.host.has_bug(Bug::DeltaAppliedTwice) {
             [&mut changes, &mut arrears].into_iter().for_each(|it| repeat_rises(it, catalog));
         }
-        let mut optional_cells = self.optional_cells(&behind, &arrears, &changes);
-        let waiting_cells = self.turn_away(&behind, &arrears);
+        for slot in behind.slots {
+            let held = &self.inventory.results()[slot];
+            if arrears.lost_sources.iter().any(|source| held.reads_source(*source)) {
+                self.evict(slot);
+            }
+        }
         let gathered = [(&changes, late), (&arrears, overdue)];
-        let (mut work, signals) = self.hear(step, gathered, arrivals, &waiting_cells);
-        changes.put_after(arrears);
+        let (mut work, signals) = self.hear(step, gathered, arrivals);
         if !changes.lost_sources.is_empty() {
-            self.make_stale(&mut changes, step);
+            self.make_stale(&changes, step);
         }
         self.take_deliveries(step, &mut work);
         let is_behind = |slot: &Slot| self.inventory.results()[*slot].put_off().changes > 0;
@@ -156,34 +155,8 @@ impl Maintainer {
         work.retain(|slot, work| self.may_go_on(*slot, work, self.inventory.standing(*slot)));
         self.reserve_for_step(work.len());
         work.retain(|slot, _| self.inventory.results().get(*slot).is_some());
-
-        let (mut lost, upqueries) =
-            (changes.lost_keys.clone(), Arc::new(Upqueries::new(shards, step.end)));
-        let (kept, membership) =
-            ((&self.inventory, &self.late_cells), self.keeping.cluster.membership().clone());
-        let CellSteps { mut known, to_look_up } =
-            CellSteps::new(kept, step, &changes, catalog, &membership);
-        let asking = to_look_up.ask(catalog, &upqueries, Instant::now() + thresholds.pull_patience);
-        let (answers, ()) =
-            futures::join!(asking, self.schedule(work, step.end, &upqueries, arrivals));
-        for (id, key, first) in answers {
-            match (first, optional_cells.remove(&id)) {
-                (Some(first), _) => known.push((id, Some((key, first)))),
-                (None, Some(stragglers)) => self.evict_stragglers(stragglers),
-                (None, None) => self.late_cells.miss((id, key), &self.inventory, step),
-            }
-        }
-        for (id, update) in known {
-            match update {
-                Some((key, first)) => self.inventory.set_cell(id, &key, step, first),
-                None => _ = lost.insert(id),
-            }
-        }
-        // A cell that was late is not known at earlier epochs either.
-        self.lose_cells(lost.iter().copied(), Step { start: Epoch(0), ..step });
-        let has_lost_cells = self.settle_cells(step.end, catalog, &upqueries);
+        self.schedule(work, step.end, &Arc::new(Upqueries::new(shards, step.end)), arrivals).await;
         raise(signals);
-        has_lost_cells || !lost.is_empty() || !changes.lost_sources.is_empty()
     }
 
     /// Gives the feed what was gathered for a step, and for its newcomers. Returns the results that have a part
@@ -193,12 +166,10 @@ impl Maintainer {
         step: Step,
         [(changes, late), (arrears, overdue)]: [(&Changes, Option<Late>); 2],
         arrivals: &Arrivals,
-        waiting_cells: &[CellId],
     ) -> (Works, Vec<(Signal, Epoch)>) {
         let news = News::new(Run::CURRENT, step.end, changes);
         let arrears = News::new(self.inventory.routes.feed.new_run(), step.start, arrears);
         let mut works = self.follow(step, [&news, &arrears], arrivals);
-        self.late_cells.follow(&mut self.inventory, step, [&news, &arrears], waiting_cells);
         self.pulls.go_on(&self.keeping.host, &news, late);
         self.pulls.go_on(&self.keeping.host, &arrears, overdue);
         let feed = &mut self.inventory.routes.feed;

@@ -131,10 +131,6 @@ impl<K: Hash + Eq, V> Striped<K, V> {
         self.stripes[self.stripe_of(key)].get(key)
     }
 
-    pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
-        self.stripes[self.stripe_of(key)].get_mut(key)
-    }
-
     pub fn get_or_insert_with(&mut self, key: K, new: impl FnOnce() -> V) -> &mut V {
         self.stripes[self.stripe_of(&key)].entry(key).or_insert_with(|| {
             self.len += 1;

@@ -12,7 +12,6 @@ use super::Maintainer;
 use super::inventory::{Held, Inventory};
 use super::tables::Slot;
 use crate::keep::Keeping;
-use crate::resident::HOT;
 use crate::resident::parking::Quarter;
 
 /// Victims are the worst of this many results, drawn at random.
@@ -42,8 +41,6 @@ const PAGES_SHARE: usize = 32;
 /// Work that has been begun.
 #[derive(Default)]
 pub struct Chores {
-    /// For the results that show a lost cell.
-    pub search: Pass,
     halving: Pass,
     /// The sketch's first counter that has yet to be halved.
     halving_sketch: Option<usize>,
@@ -101,8 +98,8 @@ fn draw(state: &mut u64) -> u64 {
 impl Maintainer {
     /// Whether [`Self::tidy`] has more to do at once.
     pub(super) fn has_chores(&self) -> bool {
-        let Chores { search, halving, halving_sketch, over_budget, .. } = &self.chores;
-        [search.next, halving.next, *halving_sketch].iter().any(Option::is_some)
+        let Chores { halving, halving_sketch, over_budget, .. } = &self.chores;
+        halving.next.or(*halving_sketch).is_some()
             || over_budget.is_some()
             || self.keeping.pages.is_overfull()
             || self.inventory.has_leftovers()
@@ -160,15 +157,6 @@ impl Maintainer {
         {
             freed += slot.map_or(1, |slot| self.free(slot));
         }
-        for _ in 0..slice * VISITS_TO_A_FREEING {
-            let Some(slot) = self.chores.search.advance(&self.inventory) else { break };
-            if self.inventory.shows_lost_cell(slot) {
-                freed += self.free(slot);
-            }
-            if freed >= slice {
-                break;
-            }
-        }
     }
 
     /// Returns how many small results could have been freed instead.
@@ -194,17 +182,17 @@ impl Maintainer {
         for held in slots.take(slice * VISITS_TO_A_FREEING).map(|it| &self.inventory.results()[it])
         {
             held.steps.halve();
-            if held.resident.reads.count.halve() < HOT / 2 {
-                held.resident.history.latest().value.drop_reply();
-            }
+            held.resident.reads.count.halve();
         }
     }
 
     /// All but replies and pages.
     fn held(&self) -> usize {
         let Keeping { policy, residents, subplans, .. } = &*self.keeping;
-        let fixed = policy.fixed_size() + residents.cells.fixed_size();
-        fixed + self.inventory.bytes() + subplans.bytes() + residents.foreign_bytes.load(Relaxed)
+        policy.fixed_size()
+            + self.inventory.bytes()
+            + subplans.bytes()
+            + residents.foreign_bytes.load(Relaxed)
     }
 
     fn used(&self) -> usize {

@@ -286,8 +286,8 @@ impl<'a> Table<'a> {
         let all = || (0..self.rows).flat_map(of_row);
         let size = all().map(<[u8]>::len).sum();
         meter::make(size)?;
-        let (mut fields, (slots, computed)) = (Vec::with_capacity(size), Default::default());
+        let mut fields = Vec::with_capacity(size);
         all().for_each(|field| fields.extend_from_slice(field));
-        Ok(Page { rows: self.rows, fields: fields.into(), slots, computed })
+        Ok(Page { rows: self.rows, fields: fields.into(), slots: Box::default() })
     }
 }

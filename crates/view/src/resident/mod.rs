@@ -3,30 +3,27 @@
 //! A hit takes no lock and waits for nothing. Invariant: every result in the table that is not parked is
 //! exact at every epoch from its first version to `done`, to within the steps that maintenance took.
 
-pub mod cells;
 pub mod history;
 pub mod parking;
 pub mod resting;
 
-use std::sync::Arc;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::{Arc, OnceLock};
 
-use arc_swap::ArcSwapOption;
 use bytes::BytesMut;
 use rustc_hash::FxBuildHasher;
 use tributary_epoch::Epoch;
-use tributary_schema::{Cache, KeyHash};
-use tributary_value::{SqlError, SqlResult, row};
+use tributary_schema::Cache;
+use tributary_value::{Expr, SqlResult, row};
 
 use crate::cache::published::CacheHandle;
 use crate::dataflow::Page;
 use crate::keep::policy::{Popularity, Tick};
 use crate::key::Key;
-use crate::render::{Overrides, render};
+use crate::render::render;
 use crate::request::{Formats, Request, Served};
-use crate::resident::cells::{Cells, Content};
-use crate::resident::history::History;
+use crate::resident::history::{History, Version};
 use crate::resident::parking::{Parking, Quarter};
 
 /// A result that is read this often keeps its reply, ready to copy.
@@ -73,18 +70,11 @@ impl Resident {
 /// One version of a result.
 pub struct Shown {
     pub page: Arc<Page>,
-    reply: ArcSwapOption<Reply>,
-    /// Set before the page's cells may go. A reader checks it last, and discards what it made.
-    is_retired: AtomicBool,
+    reply: OnceLock<Reply>,
 }
 
-/// A page's `DataRow` messages.
+/// A version's `DataRow` messages.
 struct Reply {
-    /// When its cells had last changed.
-    changed: Epoch,
-    rendered_at: Epoch,
-    /// Its cells are known not to have changed again through this epoch.
-    checked: AtomicU64,
     formats: Formats,
     bytes: Box<[u8]>,
     charged_to: Arc<AtomicUsize>,
@@ -92,41 +82,13 @@ struct Reply {
 
 impl Drop for Reply {
     fn drop(&mut self) {
-        self.charged_to.fetch_sub(Reply::size(&self.bytes), Relaxed);
-    }
-}
-
-impl Reply {
-    /// Whether no cell has changed between its rendering and `at`, which must be done. The cells
-    /// are looked at once for each epoch, however often the reply is read.
-    fn holds_through(&self, at: Epoch, slots: &[KeyHash], cells: &Cells) -> bool {
-        if at.0 > self.checked.load(Relaxed) {
-            if !cells.are_unchanged_since(slots, self.rendered_at) {
-                return false;
-            }
-            self.checked.store(at.0, Relaxed);
-        }
-        true
-    }
-
-    fn size(bytes: &[u8]) -> usize {
-        bytes.len() + 64
+        self.charged_to.fetch_sub(self.bytes.len(), Relaxed);
     }
 }
 
 impl Shown {
     pub fn new(page: Arc<Page>) -> Self {
-        Self { page, reply: ArcSwapOption::empty(), is_retired: AtomicBool::new(false) }
-    }
-
-    pub fn retire(&self) {
-        self.is_retired.store(true, SeqCst);
-    }
-
-    pub fn drop_reply(&self) {
-        if self.reply.load().is_some() {
-            self.reply.store(None);
-        }
+        Self { page, reply: OnceLock::new() }
     }
 }
 
@@ -139,7 +101,6 @@ fn may_be_overtaken() {
 pub struct Residents {
     /// By [`Key::hash`]. Of two keys with one hash, only one can be resident.
     table: papaya::HashMap<u64, Arc<Resident>, FxBuildHasher>,
-    pub cells: Cells,
     done: AtomicU64,
     now: AtomicU8,
     quarter: AtomicU32,
@@ -157,7 +118,6 @@ impl Residents {
     pub fn new(budget: usize, done: Epoch) -> Self {
         Self {
             table: papaya::HashMap::default(),
-            cells: Cells::new(budget),
             done: AtomicU64::new(done.0),
             now: AtomicU8::new(0),
             quarter: AtomicU32::new(0),
@@ -286,7 +246,6 @@ impl Residents {
         may_be_overtaken();
         self.note_read(resident);
         let is_hot = resident.reads.record(self.now()) >= HOT;
-        let start = out.len();
         let mut at = floor;
         loop {
             // Maintenance overtook this read, and may be in the middle of a step. The version is
@@ -297,94 +256,45 @@ impl Residents {
             may_be_overtaken();
             let version = resident.history.at(at);
             may_be_overtaken();
-            let shown = &version.value;
-            if version.step.end > at {
-                at = version.step.end;
+            let (Version { step, value: shown, .. }, start) = (&**version, out.len());
+            if step.end > at {
+                at = Some(step.end).filter(|_| !request.is_exact())?;
                 continue;
             }
-            // If an output fails, a fill will say how.
-            let changed = self
-                .write(request, shown, at, is_hot, out)
-                .inspect_err(|_| out.truncate(start))
-                .inspect_err(|_| resident.parking.spoil())
-                .ok()?;
-            may_be_overtaken();
-            if changed <= at && !shown.is_retired.load(SeqCst) {
-                let since = version.step.end.max(changed);
-                let epoch = floor.max(since);
-                if request.is_exact() && epoch != floor {
-                    out.truncate(start);
-                    return None;
-                }
-                return Some(Served { epoch, since, rows: shown.page.rows as u64 });
+            if self.write(request, shown, is_hot, out).is_err() {
+                // If an output fails, a fill will say how.
+                out.truncate(start);
+                resident.parking.spoil();
+                return None;
             }
-            out.truncate(start);
-            let later = changed.max(resident.history.latest().step.end);
-            at = (later > at).then_some(later)?;
+            return Some(Served { epoch: at, since: step.end, rows: shown.page.rows as u64 });
         }
     }
 
-    /// Appends a page as of `at`, and returns when its cells last changed. If that is after `at`,
-    /// what they were then is not known, and nothing is appended.
     fn write(
         &self,
         request: &Request,
         shown: &Shown,
-        at: Epoch,
         is_hot: bool,
         out: &mut BytesMut,
-    ) -> SqlResult<Epoch> {
-        let slots = &shown.page.slots;
-        let is_slow =
-            shown.page.rows > 1 || shown.page.leaves_outputs(&request.cache.definition.plan);
-        if !is_slow && slots.is_empty() {
-            return render(request, &shown.page, &Overrides::new(), out).map(|()| Epoch(0));
-        }
-        let reply = shown.reply.load();
-        let current = reply.as_ref().filter(|r| r.holds_through(at, slots, &self.cells));
-        if let Some(reply) = current.filter(|r| r.formats == request.formats && r.changed <= at) {
+    ) -> SqlResult<()> {
+        let (Request { cache, formats, .. }, start) = (*request, out.len());
+        if let Some(reply) = shown.reply.get().filter(|it| it.formats == formats) {
             out.extend_from_slice(&reply.bytes);
-            return Ok(reply.changed);
+            return Ok(());
         }
-        let guard = self.cells.guard();
-        let (mut overrides, mut changed) = (Overrides::new(), Epoch(0));
-        for (slot, id) in shown.page.cells(&request.cache.definition.plan).enumerate() {
-            if self.cells.is_marked(id) {
-                return Ok(Epoch(u64::MAX));
-            }
-            let Some(cell) = self.cells.get(id, &guard) else { continue };
-            let version = cell.history.at(at);
-            changed = changed.max(version.step.end);
-            match &version.value {
-                Content::AsCopied => {}
-                Content::Row(row) => overrides.push((slot, &cell.key, row.clone())),
-                Content::Lost => return Err(SqlError::refused("a change could not be learned")),
-            }
+        render(request, &shown.page, out)?;
+        let (bytes, allowance) = (&out[start..], self.reply_allowance.load(Relaxed));
+        let computes =
+            cache.definition.plan.outputs.iter().any(|it| !matches!(it, Expr::Column(_)));
+        let charge = |held: usize| Some(held + bytes.len()).filter(|total| *total <= allowance);
+        if (is_hot || computes)
+            && shown.reply.get().is_none()
+            && self.reply_bytes.try_update(Relaxed, Relaxed, charge).is_ok()
+        {
+            let charged_to = self.reply_bytes.clone();
+            _ = shown.reply.set(Reply { formats, bytes: bytes.into(), charged_to });
         }
-        if changed > at {
-            return Ok(changed);
-        }
-        let start = out.len();
-        render(request, &shown.page, &overrides, out)?;
-        if is_hot && current.is_none() && self.charge(&out[start..]) {
-            let (formats, bytes, charged_to) =
-                (request.formats, out[start..].into(), self.reply_bytes.clone());
-            shown.reply.store(Some(Arc::new(Reply {
-                changed,
-                rendered_at: at,
-                checked: AtomicU64::new(at.0),
-                formats,
-                bytes,
-                charged_to,
-            })));
-        }
-        Ok(changed)
-    }
-
-    fn charge(&self, reply: &[u8]) -> bool {
-        let allowance = self.reply_allowance.load(Relaxed);
-        let charge =
-            |held: usize| Some(held + Reply::size(reply)).filter(|total| *total <= allowance);
-        self.reply_bytes.try_update(Relaxed, Relaxed, charge).is_ok()
+        Ok(())
     }
 }

@@ -94,7 +94,7 @@ impl Resting {
 
 /// What a result with this page weighs before its arguments, state and routes are counted.
 pub fn least_size(page: &Page) -> usize {
-    RESULT_OVERHEAD + allocated(page.fields.len() + page.computed.len() + size_of_val(&*page.slots))
+    RESULT_OVERHEAD + allocated(page.fields.len() + size_of_val(&*page.slots))
 }
 
 /// The allocator rounds sizes up to its classes, and keeps some of each class free.

@@ -31,7 +31,7 @@ use crate::key::Key;
 use crate::page::{Doubted, Found, Made, patch};
 use crate::program::{Machine, Table};
 use crate::render::render_table;
-use crate::request::{At, Request, Served};
+use crate::request::{Request, Served};
 use crate::settling::since;
 
 /// About what it costs to leave the path of hits and queue for a turn, with the refusals and retries that come of it.
@@ -225,22 +225,20 @@ impl Direct {
     }
 
     /// Appends a part of a list at exactly `epoch`, unless it has been read enough to have a circuit.
-    pub fn read_part(&self, read: Read, out: &mut BytesMut) -> Option<Served> {
+    pub fn read_part(&self, read: Read, out: &mut BytesMut) -> Option<Answer> {
         let (Keeping { residents, policy, .. }, cache) = (&*self.keeping, read.request.cache);
-        let read =
-            Read { request: &Request { at: At::Exactly(read.epoch), ..*read.request }, ..read };
         let is_due = policy.estimate(read.key.hash) >= 1 && policy.is_due(cache, read.key.hash);
         if is_due || !cache.fill_cost.has_only_local_parts() || residents.contains(read.key) {
             return None;
         }
         let has = match self.read_page(read, out) {
-            Ok(served) => return Some(served),
+            Ok(served) => return Some(Answer::hit(served)),
             Err(Has::Nothing) if self.must_wait(cache) => return None,
             Err(has) => has,
         };
         let (outcome, took) = self.run(read, has, &Fetched::default(), out);
         self.charge(cache, took);
-        outcome.ok()
+        Some(Answer { served: outcome.ok()?, was_resident: has == Has::Page, way: Way::Filled })
     }
 
     /// As on the general way, a fill that costs less than waiting would is let through.

@@ -29,7 +29,7 @@ use tributary_host::flights::{Flight, Flights, Passenger, Role};
 use tributary_shard::Worth;
 use tributary_value::{Row, SqlResult, SqlState, Value};
 
-use super::fill::{Evaluated, Evaluator, Order, Piece};
+use super::fill::{Evaluated, Evaluator, Order};
 use crate::cache::published::CacheHandle;
 use crate::cache::tally::{Answer, Way};
 use crate::dataflow::Page;
@@ -38,7 +38,7 @@ use crate::keep::costs::Saving;
 use crate::keep::policy::POPULAR;
 use crate::key::Key;
 use crate::maintain::inbox::Candidate;
-use crate::render::{Overrides, render};
+use crate::render::render;
 use crate::request::{At, Request, Served};
 use crate::resident::resting::{LARGEST_SHARE, Resting, least_size};
 
@@ -55,28 +55,17 @@ const MOST_EPOCHS_OLD: u64 = 256;
 
 /// What came of one key's fill.
 #[derive(Clone)]
-pub struct Filled {
+struct Filled {
     epoch: Epoch,
     since: Epoch,
-    /// With what it cost.
-    page: SqlResult<(Arc<Page>, Saving)>,
-    pub(super) way: Way,
+    page: SqlResult<Arc<Page>>,
+    way: Way,
     was_owed: bool,
     /// Until when it is worth waiting for it to become resident.
     let_in_by: Instant,
 }
 
 impl Filled {
-    /// Appends the rows, and says what their fill cost.
-    pub(super) fn write(
-        self,
-        request: &Request,
-        out: &mut BytesMut,
-    ) -> SqlResult<(Served, Saving)> {
-        let (page, cost) = self.page?;
-        Ok((Served { since: self.since, ..write(request, self.epoch, &page, out)? }, cost))
-    }
-
     fn was_refused_as_a_miss(&self) -> bool {
         !self.was_owed && self.was_refused()
     }
@@ -96,11 +85,13 @@ pub struct Standing {
     pub is_owed: AtomicBool,
     /// It has begun the one fill of its key that may be kept, for which others may be waiting.
     pub leads: AtomicBool,
+    /// Its key is a cheap part of a list, which is kept only if several lists share it.
+    pub is_cheap_part: bool,
 }
 
 impl Standing {
     pub fn new(is_owed: bool) -> Self {
-        Self { is_owed: is_owed.into(), leads: false.into() }
+        Self { is_owed: is_owed.into(), ..Self::default() }
     }
 }
 
@@ -121,9 +112,6 @@ struct Claim<'a> {
 enum Purpose {
     Key {
         is_owed: bool,
-        is_exact: bool,
-    },
-    Parts {
         is_exact: bool,
     },
     /// A copy of what could be had otherwise, which saves so much.
@@ -175,11 +163,6 @@ impl Filler {
         is_done
     }
 
-    /// Whether a key is resident, or is being filled so as to be.
-    pub fn has(&self, key: &Key) -> bool {
-        self.turns.contains(key) || self.keeping.residents.contains(key)
-    }
-
     /// Answers at `epoch`, or later if the request allows that.
     pub async fn read_here(
         &self,
@@ -215,8 +198,9 @@ impl Filler {
                     return Ok(Answer::hit(served?));
                 }
             }
-            let way = filled.way;
-            return Ok(Answer { served: filled.write(request, out)?.0, was_resident, way });
+            let Filled { epoch, since, page, way, .. } = filled;
+            let served = Served { since, ..write(request, epoch, &*page?, out)? };
+            return Ok(Answer { served, was_resident, way });
         }
     }
 
@@ -230,7 +214,7 @@ impl Filler {
         was_resident: &mut bool,
     ) -> Option<Filled> {
         let is_owed = standing.is_owed.load(Relaxed);
-        match self.turn(request, key, is_owed) {
+        match self.turn(request, key, standing) {
             // It has only just been let in.
             Some(Role::Leader(_)) if !is_owed && self.keeping.residents.contains(key) => None,
             Some(Role::Passenger(passenger)) if !request.is_exact() => {
@@ -310,12 +294,14 @@ impl Filler {
     }
 
     /// None for a fill that has no chance of being kept, and that nobody should queue behind.
-    fn turn(&self, request: &Request, key: &Key, is_owed: bool) -> Option<Role<Key, Filled>> {
+    fn turn(&self, request: &Request, key: &Key, standing: &Standing) -> Option<Role<Key, Filled>> {
+        let is_owed = standing.is_owed.load(Relaxed);
         let (policy, cache) = (&self.keeping.policy, request.cache);
         let is_passing = match request.at {
             At::Exactly(epoch) if is_owed || !self.is_recent(epoch) => true,
             _ if is_owed => false,
             _ if !cache.oversized.may_keep(key) => true,
+            _ if standing.is_cheap_part && policy.record(key.hash) < POPULAR => true,
             // Its direct fill has failed, but the next is unlikely to.
             _ if cache.fill_cost.is_always_at_hand() && self.keeping.is_thrifty_with(cache) => {
                 policy.estimate(key.hash) < POPULAR
@@ -356,49 +342,7 @@ impl Filler {
         standing.leads.store(keeps, Relaxed);
         let claim = Claim { key, args: request.args, flight, turn, keeps, reads };
         let purpose = Purpose::Key { is_owed, is_exact };
-        self.fill(request.cache, key, vec![claim], epoch, purpose).await.pop()
-    }
-
-    /// Some parts of the list `whole`, in order, at exactly `epoch`. Those that nobody is filling
-    /// yet are filled together. One is None if its fill has come to nothing for another's sake.
-    pub async fn read_parts(
-        &self,
-        request: &Request<'_>,
-        whole: &Key,
-        parts: &[(Row, Key)],
-        epoch: Epoch,
-    ) -> Vec<Option<Filled>> {
-        let (policy, cache) = (&self.keeping.policy, request.cache);
-        let usual = cache.fill_cost.usual_saving().shared_by(parts.len());
-        let (mut claims, mut waits) = (Vec::new(), Vec::new());
-        for (args, key) in parts {
-            let reads = policy.record(key.hash);
-            waits.push(match self.answers.join(&(key.clone(), epoch)) {
-                Role::Passenger(passenger) => Some(passenger),
-                Role::Leader(flight) => {
-                    let keeps = usual.repays_keeping(reads) && policy.admits_copy(usual, reads, 0);
-                    let turn = keeps.then(|| self.turn_to_keep(key, epoch)).flatten();
-                    claims.push(Claim { key, args, flight, keeps: turn.is_some(), turn, reads });
-                    None
-                }
-            });
-        }
-        // Its own come first, or two lists could each be waiting for a part that the other holds.
-        let purpose = Purpose::Parts { is_exact: request.is_exact() };
-        let mut own = self.fill(cache, whole, claims, epoch, purpose).await.into_iter();
-        let mut all = Vec::with_capacity(parts.len());
-        for wait in waits {
-            all.push(match wait {
-                Some(passenger) => passenger.wait(|_| true).await,
-                None => own.next(),
-            });
-        }
-        all
-    }
-
-    fn turn_to_keep(&self, key: &Key, epoch: Epoch) -> Option<Turn> {
-        let turn = self.is_recent(epoch).then(|| self.turns.join(key))?.lead();
-        turn.filter(|_| !self.keeping.residents.contains(key))
+        Some(self.fill(request.cache, claim, epoch, purpose).await)
     }
 
     /// Starts to keep a key that can be had otherwise, without making any reader wait for it.
@@ -416,14 +360,15 @@ impl Filler {
             return;
         }
         let epoch = request.cache.published.max(self.keeping.cluster.floor());
-        let Some(turn) = self.turn_to_keep(key, epoch) else { return };
+        let turn = self.turns.join(key).lead();
+        let Some(turn) = turn.filter(|_| !self.keeping.residents.contains(key)) else { return };
         let Some(flight) = self.answers.join(&(key.clone(), epoch)).lead() else { return };
         let (filler, cache, key) = (self.clone(), request.cache.clone(), key.clone());
         let args: Row = request.args.to_vec();
         self.keeping.host.spawn(async move {
             let claim =
                 Claim { key: &key, args: &args, flight, turn: Some(turn), keeps: true, reads };
-            filler.fill(&cache, &key, vec![claim], epoch, Purpose::Copy(saving)).await;
+            filler.fill(&cache, claim, epoch, Purpose::Copy(saving)).await;
         });
     }
 
@@ -435,11 +380,11 @@ impl Filler {
         epoch: Epoch,
     ) -> SqlResult<Evaluated> {
         let flight = self.answers.join(&(key.clone(), epoch)).lead();
-        let (pieces, worth) = (&[Piece { key, args, has_state: true }], Worth::OneRead);
-        let order = Order { cache, whole: key, pieces, epoch, worth, is_owed: true };
-        let evaluated = self.evaluator.evaluate(&order).await?.pop().expect("it had one piece");
+        let (has_state, worth) = (true, Worth::OneRead);
+        let order = Order { cache, key, args, epoch, has_state, worth, is_owed: true };
+        let evaluated = self.evaluator.evaluate(&order).await?;
         if let Some(flight) = flight {
-            let page = Ok((evaluated.page.clone(), evaluated.cost));
+            let page = Ok(evaluated.page.clone());
             flight.answer(Filled {
                 epoch,
                 page,
@@ -448,128 +393,100 @@ impl Filler {
                 was_owed: true,
                 let_in_by: Instant::now(),
             });
-            self.linger(vec![(Arc::new(flight), least_size(&evaluated.page) + key.heap_size())]);
+            self.linger(Arc::new(flight), least_size(&evaluated.page) + key.heap_size());
         }
         Ok(evaluated)
     }
 
-    /// Fills what has been claimed for a read of `whole`, and returns what came of each.
     async fn fill(
         &self,
         cache: &CacheHandle,
-        whole: &Key,
-        claims: Vec<Claim<'_>>,
+        claim: Claim<'_>,
         epoch: Epoch,
         purpose: Purpose,
-    ) -> Vec<Filled> {
+    ) -> Filled {
+        let Claim { key, args, keeps: has_state, reads, .. } = claim;
         // A second copy only saves a hop, so it can wait for better times.
-        let is_popular = |claim: &Claim| claim.keeps && claim.reads >= POPULAR;
-        let worth = match purpose {
-            _ if claims.is_empty() => return Vec::new(),
-            Purpose::Key { .. } if claims.iter().all(is_popular) => Worth::ManyReads,
-            _ => Worth::OneRead,
-        };
-        let was_owed = matches!(purpose, Purpose::Key { is_owed: true, .. });
-        let mut pieces = Vec::with_capacity(claims.len());
-        for Claim { key, args, keeps, .. } in &claims {
-            pieces.push(Piece { key, args, has_state: *keeps });
-        }
-        let (order, began) = (
-            Order { cache, whole, pieces: &pieces, epoch, worth, is_owed: was_owed },
-            Instant::now(),
-        );
-        let epochs = match purpose {
-            Purpose::Key { is_exact: true, .. } | Purpose::Parts { is_exact: true } => {
-                (epoch, self.keeping.residents.done())
+        let (is_owed, is_exact, is_popular) = match purpose {
+            Purpose::Key { is_owed, is_exact } => {
+                (is_owed, is_exact, has_state && reads >= POPULAR)
             }
-            _ => (epoch, epoch),
+            Purpose::Copy(_) => (false, false, false),
         };
+        let worth = if is_popular { Worth::ManyReads } else { Worth::OneRead };
+        let (began, done) =
+            (Instant::now(), if is_exact { self.keeping.residents.done() } else { epoch });
+        let order = Order { cache, key, args, epoch, has_state, worth, is_owed };
         let evaluated = self.evaluator.evaluate(&order).await;
-        let let_in_by = Instant::now() + began.elapsed() + OFFER_PATIENCE;
-        let filled = |page, since, way| Filled { epoch, since, page, way, was_owed, let_in_by };
-        let evaluated = match evaluated {
-            Ok(evaluated) => evaluated,
-            Err(error) => {
-                let failed = filled(Err(error), epoch, Way::Filled);
-                // Of several parts, any one may be to blame, so their other readers try for themselves.
-                if let [claim] = &claims[..] {
-                    claim.answer(&failed);
-                }
-                return vec![failed; claims.len()];
-            }
+        let (page, since, way) = match &evaluated {
+            Ok(it) => (Ok(it.page.clone()), it.since, it.way),
+            Err(error) => (Err(error.clone()), epoch, Way::Filled),
         };
-        let all: Vec<_> = evaluated
-            .iter()
-            .map(|it| filled(Ok((it.page.clone(), it.cost)), it.since, it.way))
-            .collect();
-        claims.iter().zip(&all).for_each(|(claim, filled)| claim.answer(filled));
-        let concluded = claims.into_iter().zip(evaluated);
-        self.linger(concluded.filter_map(|it| self.conclude(cache, it, epochs, purpose)).collect());
-        all
+        let let_in_by = Instant::now() + began.elapsed() + OFFER_PATIENCE;
+        let filled = Filled { epoch, since, page, way, was_owed: is_owed, let_in_by };
+        claim.flight.answer(filled.clone());
+        claim.turn.iter().for_each(|turn| turn.answer(filled.clone()));
+        if let Ok(evaluated) = evaluated {
+            self.conclude(cache, (claim, evaluated), (epoch, done), purpose);
+        }
+        filled
     }
 
-    /// Offers a fill if it deserves memory. Returns its flight and size, if that should linger.
+    /// Offers a fill if it deserves memory, and has its answer linger if more readers are likely.
     fn conclude(
         &self,
         cache: &CacheHandle,
-        (claim, Evaluated { circuit, page, cost, .. }): (Claim, Evaluated),
+        (claim, Evaluated { circuit, keys, page, cost, .. }): (Claim, Evaluated),
         (epoch, began): (Epoch, Epoch),
         purpose: Purpose,
-    ) -> Option<(Arc<AnswerFlight>, usize)> {
-        let (key, args, keeps, policy) = (claim.key, claim.args, claim.keeps, &self.keeping.policy);
+    ) {
+        let (key, policy) = (claim.key, &self.keeping.policy);
         let (flight, reads) = (Arc::new(claim.flight), policy.estimate(key.hash));
         let size = least_size(&page) + key.heap_size();
-        let (saving, turn) = match purpose {
-            Purpose::Copy(saving) => (saving, claim.turn),
-            // A part may have turned out costlier than most, or have found readers meanwhile.
-            Purpose::Parts { .. } if !keeps && circuit.is_some() && cost.repays_keeping(reads) => {
-                (cost, self.turn_to_keep(key, epoch))
-            }
-            _ => (cost, claim.turn.filter(|_| keeps)),
+        // A resident result will not serve a snapshot that is older than it is.
+        let (saving, is_needed_anyway) = match purpose {
+            Purpose::Copy(saving) => (saving, false),
+            Purpose::Key { is_owed, is_exact } => (cost, is_owed || is_exact),
         };
-        let kept = circuit.zip(turn).filter(|_| policy.admits(saving, reads, size));
+        let kept = circuit.zip(claim.turn).filter(|_| policy.admits(saving, reads, size));
         let is_in_demand = reads > claim.reads || kept.is_none() && reads >= POPULAR;
         if let Some((circuit, turn)) = kept {
-            let (keys, took) =
-                (circuit.keys(&cache.definition.plan, args), cache.fill_cost.usual_time());
-            let (cache, key, state) = (cache.clone(), key.clone(), Resting::new(circuit));
-            let flight = Some(Box::new((turn, flight.clone())) as _);
-            let candidate =
-                Candidate { cache, key, epoch, began, state, keys, page, saving, flight };
+            let (state, flight) =
+                (Resting::new(circuit), Some(Box::new((turn, flight.clone())) as _));
+            let candidate = Candidate {
+                cache: cache.clone(),
+                key: key.clone(),
+                epoch,
+                began,
+                state,
+                keys,
+                page,
+                saving,
+                flight,
+            };
             if candidate.size() > self.largest {
-                candidate.cache.oversized.record_unkept(claim.key.clone(), candidate.size(), took);
+                cache.oversized.record_unkept(
+                    key.clone(),
+                    candidate.size(),
+                    cache.fill_cost.usual_time(),
+                );
             }
             self.keeping.inbox.offer(candidate);
         }
-        // A resident result will not serve a snapshot that is older than it is.
-        let is_needed_anyway = match purpose {
-            Purpose::Key { is_owed, is_exact } => is_owed || is_exact,
-            Purpose::Parts { is_exact } => is_exact,
-            Purpose::Copy(_) => false,
-        };
-        (is_needed_anyway || is_in_demand || cost.is_costly()).then_some((flight, size))
-    }
-
-    /// Holds answers for their stragglers, as far as there is room.
-    fn linger(&self, answers: Vec<(Arc<AnswerFlight>, usize)>) {
-        let hold = |(flight, size): (_, usize)| {
-            let kibibytes = u32::try_from(size.div_ceil(1024)).ok()?;
-            Some((flight, self.room.clone().try_acquire_many_owned(kibibytes).ok()?))
-        };
-        let held: Vec<_> = answers.into_iter().filter_map(hold).collect();
-        if !held.is_empty() {
-            self.keeping.host.spawn(async move {
-                sleep(LINGER).await;
-                drop(held);
-            });
+        if is_needed_anyway || is_in_demand || cost.is_costly() {
+            self.linger(flight, size);
         }
     }
-}
 
-impl Claim<'_> {
-    fn answer(&self, filled: &Filled) {
-        self.flight.answer(filled.clone());
-        self.turn.iter().for_each(|turn| turn.answer(filled.clone()));
+    /// Holds an answer for its stragglers, if there is room.
+    fn linger(&self, flight: Arc<AnswerFlight>, size: usize) {
+        let kibibytes = u32::try_from(size.div_ceil(1024)).unwrap_or(u32::MAX);
+        if let Ok(room) = self.room.clone().try_acquire_many_owned(kibibytes) {
+            self.keeping.host.spawn(async move {
+                sleep(LINGER).await;
+                drop((flight, room));
+            });
+        }
     }
 }
 
@@ -587,6 +504,6 @@ async fn follow(turn: Passenger<Filled>, fresh: Epoch) -> Result<Option<Filled>,
 }
 
 fn write(request: &Request, epoch: Epoch, page: &Page, out: &mut BytesMut) -> SqlResult<Served> {
-    render(request, page, &Overrides::new(), out)?;
+    render(request, page, out)?;
     Ok(Served { epoch, since: epoch, rows: page.rows as u64 })
 }

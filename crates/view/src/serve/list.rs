@@ -1,10 +1,9 @@
 //! An `IN` list as a union of keys, so that lists that overlap share their results.
 //!
 //! A list's *parts* are the keys of its elements alone. Most are a lookup or two, which is less work
-//! than asking an owner or keeping a result. So those that are not resident here are filled
-//! [together](super::together), unless another reader is filling them, and each is kept only once doing
-//! without it has cost as much as keeping it does. Costly parts, and those that are resident but
-//! behind, are read like any other key. A list of cheap parts that keeps coming back, as the children
+//! than asking an owner or keeping a result. So those that are not resident here are filled here, and each
+//! is kept only once it is popular. Costly parts are read like any other key.
+//! A list of cheap parts that keeps coming back, as the children
 //! of a popular page do, is also kept whole, and is then one hit. A [thrifty](crate::keep::thrift) node fills
 //! such a list directly, as one key.
 //!
@@ -23,12 +22,10 @@ use crate::cache::published::CacheHandle;
 use crate::cache::tally::{self, Answer};
 use crate::dataflow::shown_range;
 use crate::keep::Keeping;
-use crate::keep::costs::Saving;
 use crate::keep::policy::POPULAR;
 use crate::key::Key;
 use crate::render::merge;
 use crate::request::{At, Formats, Request, Served};
-use crate::resident::Residents;
 
 /// A longer list is one key, since a single fill reads it in far fewer messages.
 const MOST_PARTS: usize = 100;
@@ -83,16 +80,14 @@ struct Union {
     way: tally::Way,
     /// The latest of its parts'.
     since: Epoch,
-    /// What its fills cost.
-    cost: Saving,
-    /// Whether it has a part that many lists must not each fill and keep again.
-    has_costly_part: bool,
+    epoch: Epoch,
 }
 
 impl Union {
-    fn add(&mut self, part: Served, way: tally::Way) {
-        self.rows += part.rows;
+    fn add(&mut self, Answer { served: part, was_resident, way }: Answer) {
+        (self.rows, self.has_missed) = (self.rows + part.rows, self.has_missed || !was_resident);
         (self.since, self.way) = (self.since.max(part.since), self.way.max(way));
+        self.epoch = self.epoch.max(part.epoch);
     }
 }
 
@@ -132,13 +127,12 @@ impl List<'_> {
         // Each part nearly always answers at the epoch that it is asked for. If one had to move
         // later, all are asked for exactly there.
         let union = loop {
-            match self
-                .unite(misses, &Request { at, formats, ..*request }, &whole, epoch, out)
-                .await?
-            {
-                Ok(union) => break union,
-                Err(later) => (epoch, at) = (later, At::Exactly(later)),
+            let union =
+                self.unite(misses, &Request { at, formats, ..*request }, epoch, out).await?;
+            if union.epoch <= epoch {
+                break union;
             }
+            (epoch, at) = (union.epoch, At::Exactly(union.epoch));
             out.truncate(start);
         };
         if formats.has_ranks {
@@ -146,8 +140,8 @@ impl List<'_> {
             out.truncate(start);
             merge(&ranked, out);
         }
-        if !request.cache.fill_cost.has_costly_parts() && !union.has_costly_part {
-            self.adopt(misses, request, &whole, union.cost, out.len() - start);
+        if !request.cache.fill_cost.has_costly_parts() {
+            self.adopt(misses, request, &whole, out.len() - start);
         }
         Ok(Answer {
             served: Served { epoch, since: union.since, rows: union.rows },
@@ -199,15 +193,17 @@ impl List<'_> {
         is_resident(first).await && !join_all(absent.map(is_resident)).await.contains(&false)
     }
 
-    /// Keeps the list whole, if it keeps coming back. One that has to be sorted is kept sooner.
-    fn adopt(&self, misses: &Misses, request: &Request, whole: &Key, cost: Saving, bytes: usize) {
+    /// Keeps the list whole, if it keeps coming back, before its parts are popular. One that has to be sorted is kept sooner.
+    fn adopt(&self, misses: &Misses, request: &Request, whole: &Key, bytes: usize) {
         let Keeping { policy, residents, .. } = &*misses.keeping;
-        let (saving, reads) =
-            (Saving::of_parts(self.elements.len()) + cost, policy.record(whole.hash));
+        let (saving, reads) = (
+            request.cache.fill_cost.saving_of_parts(self.elements.len()),
+            policy.record(whole.hash),
+        );
         let is_costly = |args: Row| {
             residents.find(&Key::new(request.cache, &args)).is_some_and(|it| it.is_costly)
         };
-        if reads >= if is_sorted(request.cache) { 2 } else { POPULAR }
+        if reads >= if is_sorted(request.cache) { 2 } else { POPULAR - 2 }
             && policy.admits_copy(saving, reads, bytes)
             && !self.parts().any(is_costly)
         {
@@ -215,115 +211,53 @@ impl List<'_> {
         }
     }
 
-    /// Appends every part as of `epoch`, unless some part can only be had at a later one.
+    /// Appends every part, as of `epoch` unless it can only be had at a later one.
     async fn unite(
         &self,
         misses: &Misses,
         request: &Request<'_>,
-        whole: &Key,
         epoch: Epoch,
         out: &mut BytesMut,
-    ) -> SqlResult<Result<Union, Epoch>> {
-        let (mut union, filler) = (Union::default(), &misses.filler);
-        let mut missing =
-            self.read_parts_here(&misses.keeping.residents, request, epoch, &mut union, out);
-        let is_alone = |(_, key): &mut (Row, Key)| {
-            self.way != Way::Cheapest
-                || request.cache.fill_cost.has_costly_parts()
-                || filler.has(key)
-        };
-        let alone: Vec<_> = missing.extract_if(.., is_alone).map(|(args, _)| args).collect();
-        let latest =
-            ask_for_parts(misses, request, (&alone, self.way), epoch, &mut union, out).await?;
-        if latest > epoch {
-            return Ok(Err(latest));
-        }
-        missing.retain(|(args, key)| {
-            let served = misses
-                .direct
-                .read_part(Read { request: &Request { args, ..*request }, key, epoch }, out);
-            let Some(served) = served else { return true };
-            union.add(served, tally::Way::Filled);
-            union.has_missed = true;
-            union.cost = union.cost + request.cache.fill_cost.saving_of_part();
-            false
-        });
-        let mut left = Vec::new();
-        let filled = filler.read_parts(request, whole, &missing, epoch).await;
-        for ((args, _), filled) in missing.into_iter().zip(filled) {
-            let Some(filled) = filled else {
-                left.push(args);
-                continue;
-            };
-            let way = filled.way;
-            let (served, cost) = filled.write(&Request { args: &args, ..*request }, out)?;
-            union.add(served, way);
-            union.cost = union.cost + cost;
-            (union.has_missed, union.has_costly_part) =
-                (true, union.has_costly_part || cost.is_costly());
-        }
-        let exactly = Request { at: At::Exactly(epoch), ..*request };
-        ask_for_parts(misses, &exactly, (&left, self.way), epoch, &mut union, out).await?;
-        Ok(Ok(union))
-    }
-
-    /// Appends the parts that are resident and exact at `epoch`, and returns the others.
-    fn read_parts_here(
-        &self,
-        residents: &Residents,
-        request: &Request<'_>,
-        epoch: Epoch,
-        union: &mut Union,
-        out: &mut BytesMut,
-    ) -> Vec<(Row, Key)> {
-        let mut missing = Vec::new();
+    ) -> SqlResult<Union> {
+        let (mut union, mut missing) = (Union::default(), Vec::new());
+        let are_cheap = self.way == Way::Cheapest && !request.cache.fill_cost.has_costly_parts();
         for args in self.parts() {
-            let key = Key::new(request.cache, &args);
-            let part = Request { args: &args, at: At::Exactly(epoch), ..*request };
-            match residents.read(&part, &key, epoch, out) {
-                Some(served) => union.add(served, tally::Way::Hit),
+            let (key, request) = (
+                Key::new(request.cache, &args),
+                Request { args: &args, at: At::Exactly(epoch), ..*request },
+            );
+            let answer = match misses.keeping.residents.read(&request, &key, epoch, out) {
+                None if are_cheap => {
+                    misses.direct.read_part(Read { request: &request, key: &key, epoch }, out)
+                }
+                served => served.map(Answer::hit),
+            };
+            match answer {
+                Some(answer) => union.add(answer),
                 None => missing.push((args, key)),
             }
         }
-        missing
+        // The lookups that they make of one node leave in one call.
+        let read = async |(args, key): (Row, Key)| -> SqlResult<_> {
+            let (part, mut rows) = (Request { args: &args, ..*request }, BytesMut::new());
+            let answer = if self.way == Way::Anywhere || request.cache.fill_cost.has_costly_parts()
+            {
+                misses.answer_key(&part, epoch, &mut rows).await
+            } else {
+                let standing =
+                    Standing { is_cheap_part: are_cheap, ..Standing::new(self.way == Way::Owed) };
+                misses.filler.read_here(&part, &key, epoch, &standing, &mut rows).await
+            };
+            Ok((answer?, rows))
+        };
+        for (answer, rows) in try_join_all(Vec::from_iter(missing.into_iter().map(read))).await? {
+            union.add(answer);
+            out.extend_from_slice(&rows);
+        }
+        Ok(union)
     }
 }
 
 fn is_sorted(cache: &CacheHandle) -> bool {
     !cache.definition.plan.ranking.order.is_empty()
-}
-
-/// Reads each part as a key of its own, whose owner is asked if parts are costly.
-/// Returns the latest epoch that any was answered at.
-async fn ask_for_parts(
-    misses: &Misses,
-    request: &Request<'_>,
-    (parts, way): (&[Row], Way),
-    epoch: Epoch,
-    union: &mut Union,
-    out: &mut BytesMut,
-) -> SqlResult<Epoch> {
-    let read = async |args: &Row| -> SqlResult<_> {
-        let (part, mut rows) = (Request { args, ..*request }, BytesMut::new());
-        let answer = if way == Way::Anywhere || request.cache.fill_cost.has_costly_parts() {
-            misses.answer_key(&part, epoch, &mut rows).await
-        } else {
-            let (key, standing) = (Key::new(request.cache, args), Standing::new(way == Way::Owed));
-            misses.filler.read_here(&part, &key, epoch, &standing, &mut rows).await
-        };
-        Ok((answer?, rows))
-    };
-    let mut reads = Vec::with_capacity(parts.len());
-    for args in parts {
-        reads.push(read(args));
-    }
-    let mut latest = epoch;
-    for (Answer { served, was_resident, way }, rows) in try_join_all(reads).await? {
-        union.add(served, way);
-        out.extend_from_slice(&rows);
-        latest = latest.max(served.epoch);
-        (union.has_missed, union.has_costly_part) =
-            (union.has_missed || !was_resident, union.has_costly_part || !was_resident);
-    }
-    Ok(latest)
 }

@@ -7,7 +7,6 @@
 
 mod at_hand;
 mod budget;
-mod commons;
 mod direct;
 mod elsewhere;
 mod fill;
@@ -16,7 +15,6 @@ mod forward;
 mod list;
 mod owners;
 mod refill;
-mod together;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -28,7 +26,7 @@ use tributary_value::{Cause, SqlError, SqlResult, SqlState};
 pub use self::direct::Read;
 use self::direct::{Direct, Has};
 use self::elsewhere::Elsewhere;
-pub use self::fill::{Evaluator, Order, Piece};
+pub use self::fill::{Evaluator, Order};
 use self::filler::{Filler, Standing};
 use self::forward::{Forwarder, Owner, Unheard};
 pub use self::list::List;

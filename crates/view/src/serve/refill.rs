@@ -59,8 +59,7 @@ impl Refiller {
         let args = row::decode(&key.args)?;
         let evaluated = self.filler.fill_for_upkeep(cache, (key, &args), epoch).await?;
         let circuit = evaluated.circuit.expect("it was asked for its state");
-        let keys = circuit.keys(&cache.definition.plan, &args);
-        let (state, page) = (Resting::new(circuit), evaluated.page);
+        let (state, keys, page) = (Resting::new(circuit), evaluated.keys, evaluated.page);
         if size_of_result(key, &state, keys.len(), &page) > self.most_bytes {
             return Err(SqlError::refused("the result has grown too large to keep"));
         }

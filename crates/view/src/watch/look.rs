@@ -18,9 +18,9 @@ use super::course::is_straight;
 use crate::cache::published::CacheHandle;
 use crate::keep::Keeping;
 use crate::key::Key;
-use crate::render::{Overrides, render};
+use crate::render::render;
 use crate::request::{At, Formats, Request, Served};
-use crate::serve::{Evaluator, Order, Piece};
+use crate::serve::{Evaluator, Order};
 use crate::sliding::Descent;
 
 /// How far ahead an answer is shown not to change with the clock, in microseconds.
@@ -158,7 +158,7 @@ impl Looker {
         Ok(latest == request.args)
     }
 
-    /// It depends on just the source keys that a resident result would be sent the changes of.
+    /// It depends on just the source keys that its program read.
     async fn fill(
         &self,
         request: &Request<'_>,
@@ -171,13 +171,11 @@ impl Looker {
             out.extend_from_slice(reply);
             return Ok(*served);
         }
-        let (pieces, worth) = (&[Piece { key: &key, args, has_state: true }], Worth::OneRead);
-        let order = Order { cache, whole: &key, pieces, epoch, worth, is_owed: true };
-        let filled = self.evaluator.evaluate(&order).await?.pop().expect("it had one piece");
-        let circuit = filled.circuit.expect("it was asked for its state");
-        fills.keys.extend(circuit.keys(&cache.definition.plan, args).iter());
-        fills.keys.extend(&filled.page.slots);
-        render(request, &filled.page, &Overrides::new(), out)?;
+        let (has_state, worth) = (false, Worth::OneRead);
+        let order = Order { cache, key: &key, args, epoch, has_state, worth, is_owed: true };
+        let filled = self.evaluator.evaluate(&order).await?;
+        fills.keys.extend(filled.keys);
+        render(request, &filled.page, out)?;
         let served = Served { epoch, since: epoch, rows: filled.page.rows as u64 };
         fills.replies.push((key, served, out.clone()));
         Ok(served)

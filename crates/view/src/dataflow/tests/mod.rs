@@ -163,10 +163,7 @@ fn run(catalog: &Catalog, seed: u64) {
         }
         model = model.after(catalog, &tables);
         for (args, held) in &mut results {
-            let mut result = block_on(advance(cache, args, held.take(), seed % 2 == 1, &model));
-            if result.as_ref().is_ok_and(|(_, page)| outputs(cache, args, page, &model).is_none()) {
-                result = block_on(Circuit::open(&cache.plan, args, &model));
-            }
+            let result = block_on(advance(cache, args, held.take(), seed % 2 == 1, &model));
             let context = format!("seed {seed}, step {step}, {args:?}: {}", cache.sql);
             let bytes = |page: Page| (page.rows, page.fields);
             let opened = block_on(Circuit::open(&cache.plan, args, &model));
@@ -175,7 +172,7 @@ fn run(catalog: &Catalog, seed: u64) {
             assert_eq!(filled.map(bytes), opened.map(|(_, page)| bytes(page)), "{context}");
             match (result, tables.select(catalog, &cache.query.rel, args)) {
                 (Ok((circuit, page)), Ok(mut expected)) => {
-                    let mut actual = outputs(cache, args, &page, &model).expect(&context);
+                    let mut actual = outputs(cache, args, &page);
                     if !is_ordered(&cache.query.rel) {
                         actual.sort();
                         expected.sort();
@@ -213,7 +210,7 @@ async fn advance(
     model: &Model,
 ) -> SqlResult<(Circuit, Page)> {
     if let Some((mut circuit, page)) = held {
-        let mut keys = circuit.keys(&cache.plan, args).into_vec();
+        let mut keys = circuit.keys(&cache.plan, args, &page).into_vec();
         if !keys.iter().any(|key| model.changed().contains(key)) {
             return Ok((circuit, page));
         }
@@ -228,8 +225,9 @@ async fn advance(
                         found => _ = keys.remove(found.expect("only a key that is read is left")),
                     }
                 }
-                assert_eq!(keys, *circuit.keys(&cache.plan, args), "{}", cache.sql);
-                return Ok((circuit, stepped.page.unwrap_or(page)));
+                let page = stepped.page.unwrap_or(page);
+                assert_eq!(keys, *circuit.keys(&cache.plan, args, &page), "{}", cache.sql);
+                return Ok((circuit, page));
             }
             Err(error) => assert_ne!(error.state, SqlState::INTERNAL_ERROR, "{}", cache.sql),
         }
@@ -237,31 +235,13 @@ async fn advance(
     Circuit::open(&cache.plan, args, model).await
 }
 
-/// The page's rows, with their decorations as cells would have them. None if that spoils it.
-fn outputs(cache: &Cache, args: &[Value], page: &Page, model: &Model) -> Option<Vec<Row>> {
-    let plan = &cache.plan;
+fn outputs(Cache { plan, .. }: &Cache, args: &[Value], page: &Page) -> Vec<Row> {
     let width = plan.body.width() + plan.decorations.iter().map(Scan::width).sum::<usize>();
     let fields = row::decode(&page.fields).unwrap();
     let output = |number: usize| {
-        let mut row = fields[number * width..][..plan.body.width()].to_vec();
-        for (at, scan) in plan.decorations.iter().enumerate() {
-            let key = super::key_of(scan, &row, args).unwrap();
-            let range = key.map(|key| super::first_entry(&scan.source, key));
-            let entry = block_on(model.lookup(&scan.source, range.as_slice()))
-                .unwrap()
-                .pop()
-                .and_then(|mut w| w.entries.pop());
-            if entry.is_none() && plan.required().contains(&at) {
-                return None;
-            }
-            row.extend(
-                entry.map_or(vec![Value::Null; scan.width()], |e| row::decode(&e.row).unwrap()),
-            );
-        }
-        plan.outputs
-            .iter()
-            .map(|output: &Expr| output.eval(&row, &Scope::new(args)).map(Some).unwrap())
-            .collect()
+        let eval =
+            |it: &Expr| it.eval(&fields[number * width..][..width], &Scope::new(args)).unwrap();
+        plan.outputs.iter().map(eval).collect()
     };
     (0..page.rows).map(output).collect()
 }

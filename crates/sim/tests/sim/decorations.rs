@@ -1,4 +1,4 @@
-//! Cells that stand for more than a lookup: an inner join, and the first row of a key.
+//! Decorations that stand for more than a lookup: an inner join, and the first row of a key.
 
 use std::time::Duration;
 
