@@ -228,3 +228,51 @@ async fn inserts_that_change_no_page_of_a_cursor_soon_visit_none() {
     assert!(stage.total(EVICTIONS) >= 490, "{}", stage.total(EVICTIONS));
     assert_eq!(stage.total(MISSES), misses);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_change_outside_a_pages_window_runs_nothing() {
+    let next =
+        "SELECT voter FROM votes WHERE thread = 0 AND voter < $1 ORDER BY voter DESC LIMIT 2";
+    let (stage, sql) = (thrifty(next, 8 << 20).await, next.replace("$1", "55"));
+    stage.run("INSERT INTO votes SELECT 0, 10 * n FROM generate_series(1, 9) n").await;
+    assert_eq!(cost(&stage, &sql, "50 40").await, [1, 0]);
+    for (statement, rows, runs) in [
+        ("INSERT INTO votes VALUES (0, 56), (0, 100)", "50 40", 0),
+        ("INSERT INTO votes VALUES (0, 1); DELETE FROM votes WHERE voter = 60", "50 40", 0),
+        ("INSERT INTO votes VALUES (0, 54)", "54 50", 1),
+        ("DELETE FROM votes WHERE voter = 50", "54 40", 1),
+        ("DELETE FROM votes WHERE thread = 0 AND voter < 50", "54", 1),
+        ("INSERT INTO votes VALUES (0, 0)", "54 0", 1),
+    ] {
+        stage.run(statement).await;
+        assert_eq!(cost(&stage, &sql, rows).await, [runs, 0], "{statement}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_page_serves_readers_on_either_side_of_a_change_without_its_program() {
+    let stage = thrifty(VOTERS, 8 << 20).await;
+    stage.expect(&voters(1), "1,ann").await;
+    stage.run("INSERT INTO votes VALUES (2, 2)").await;
+    let mut old = stage.session(0).await.unwrap();
+    for sql in ["BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY", "SELECT 1 FROM threads"] {
+        old.execute(sql, &[]).await.unwrap();
+    }
+    stage.run("UPDATE users SET name = 'bo'").await;
+    assert_eq!(cost(&stage, &voters(1), "1,bo").await, [0, 1]);
+    stage.run("INSERT INTO votes VALUES (1, 2)").await;
+    let runs = stage.total(DIRECT);
+    assert_eq!(old.execute(&voters(1), &[]).await.unwrap().rows[0][1], Value::text("ann"));
+    assert_eq!((stage.total(DIRECT), stage.total(PATCHES)), (runs, 2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cache_that_has_only_pages_says_what_their_hits_have_saved() {
+    let stage = thrifty(VOTERS, 8 << 20).await;
+    let saved = async || stage.run("SELECT saved_ms > 0 FROM tributary.caches").await;
+    stage.run("INSERT INTO votes SELECT 1, n FROM generate_series(2, 100) n").await;
+    read_often(&stage, 1..2, 1).await;
+    assert_eq!(saved().await, "f");
+    read_often(&stage, 1..2, 200).await;
+    assert_eq!(saved().await, "t");
+}

@@ -109,8 +109,10 @@ impl Caches {
             }
             let (hits, misses) = (cache.tally.hits.get(), cache.tally.misses.get());
             let fill = cache.plans().map(|it| it.fill_cost.usual()).max().unwrap_or_default();
+            // A read that runs a page's program again has saved nothing.
+            let spared = hits.saturating_sub(cache.tally.reruns.get());
             let (saved, upkeep) =
-                (fill.mul_f64(hits as f64), cache.plans().map(|it| it.upkeep.spent()).sum());
+                (fill.mul_f64(spared as f64), cache.plans().map(|it| it.upkeep.spent()).sum());
             let too_large = cache.plans().filter_map(|it| it.oversized.latest()).max();
             let bypassed_for = cache.latest_bypass();
             (*id, CacheStats { keys, bytes, hits, misses, saved, upkeep, too_large, bypassed_for })
@@ -136,7 +138,8 @@ pub fn was_dropped(id: CacheId, catalog: &Catalog) -> bool {
 
 /// Each with its name and help among the metrics.
 fn counters(cache: &Published) -> impl Iterator<Item = (MetricName, &'static str, &Counter)> {
-    let (Tally { hits, misses, ways, failures }, name) = (&cache.tally, &*cache.definition.name);
+    let (Tally { hits, misses, ways, failures, .. }, name) =
+        (&cache.tally, &*cache.definition.name);
     let totals =
         [(HITS, hits), (MISSES, misses), (FILLS, &cache.fills)].map(|(metric, counter)| {
             (MetricName::labelled(metric.0, &[("cache", name)]), metric.1, counter)

@@ -47,6 +47,8 @@ pub struct Tally {
     pub misses: Counter,
     pub ways: [Counter; Way::LABELS.len()],
     pub failures: Counter,
+    /// Hits that took a fill all the same.
+    pub reruns: Counter,
 }
 
 impl Tally {
@@ -54,6 +56,9 @@ impl Tally {
     pub fn count(&self, Answer { served, was_resident, way }: Answer) -> Served {
         (if was_resident { &self.hits } else { &self.misses }).increment();
         self.ways[way as usize].increment();
+        if was_resident && matches!(way, Way::Filled | Way::Fetched) {
+            self.reruns.increment();
+        }
         served
     }
 

@@ -253,9 +253,10 @@ impl FillCost {
         Saving(AROUND_A_FILL / 2.0 + parts as f32 * (1.0 + self.part.get()))
     }
 
-    /// What a fill takes, here and on the nodes that it calls.
+    /// What a fill takes, here and on the nodes that it calls. A cache that has only pages knows only of direct ones.
     pub fn usual(&self) -> Duration {
-        Duration::from_secs_f32(self.price_of(Saving::of_hop(0)).0 * self.in_hops() / 1e6)
+        let general = self.price_of(Saving::of_hop(0)).0 * self.in_hops();
+        Duration::from_secs_f32(general.max(self.direct().0) / 1e6)
     }
 
     /// By the clock, with no allowance for bad luck, and whether or not the fill succeeded.

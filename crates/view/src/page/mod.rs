@@ -5,8 +5,10 @@
 //! ```text
 //!  no mark is stamped         ──> copy the reply
 //!  only some slots' marks are ──> patch: read those keys again, and write their fields anew
-//!  a mark of its body is      ──> run its program again
+//!  a mark of its body is      ──> run its program again, unless the change is outside its [`Window`]
 //! ```
+//!
+//! A reader at an earlier epoch than the page's does the same, so no earlier version is kept.
 //!
 //! So a page takes little more than its bytes, and costs nothing while nobody reads it. Readers keep pages and displace
 //! each other's. The maintainer only says how much room they have. A stripe is locked only to find, check, copy or swap a
@@ -23,6 +25,7 @@ mod shelf;
 mod stamps;
 #[cfg(test)]
 mod tests;
+mod window;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -38,7 +41,8 @@ use tributary_shard::Hold;
 pub use self::patch::{Patterns, patch};
 pub use self::sheet::Sheet;
 pub use self::shelf::{Shelf, Shelves};
-use self::stamps::Stamps;
+use self::stamps::{Stamps, Stretch, mark_of};
+pub use self::window::{Past, Window};
 use crate::keep::costs::Saving;
 use crate::keep::policy::{Policy, Popularity, Tick};
 use crate::key::Key;
@@ -121,11 +125,13 @@ pub enum Found {
     Absent,
 }
 
+/// Positions among a page's, in order.
+type Slots = SmallVec<[u32; 16]>;
+
 /// A page that is exact but for some of its slots.
 pub struct Doubted {
     bytes: Arc<[u8]>,
-    /// Their positions, in order.
-    pub slots: SmallVec<[u32; 16]>,
+    pub slots: Slots,
     /// The epochs at which it is exact, once those have been patched.
     pub since: Epoch,
     through: Epoch,
@@ -177,7 +183,7 @@ impl Pages {
 
     /// Whether a key is worth a page from its first read.
     pub fn is_roomy(&self) -> bool {
-        self.bytes() < self.room.load(Relaxed) / 4
+        self.bytes() < self.room.load(Relaxed) / 4 * 3
     }
 
     pub fn is_full(&self) -> bool {
@@ -205,6 +211,7 @@ impl Pages {
         &self,
         (request, key): (&Request, &Key),
         (at, now): (Epoch, Tick),
+        past: &impl Past,
         out: &mut BytesMut,
     ) -> Found {
         let stripe = self.stripe(key.hash).read();
@@ -212,48 +219,58 @@ impl Pages {
             return Found::Absent;
         };
         page.reads.record(now);
-        let checked = Epoch(page.checked.load(Relaxed));
-        if at > checked
-            && let Some(found) = self.check(page, request, (checked, at))
-        {
-            return found;
+        let (sheet, mut since) = (Sheet::of(&page.bytes), page.since);
+        let nearest = at.clamp(since, Epoch(page.checked.load(Relaxed)));
+        if nearest != at {
+            let Some((slots, steady)) = self.check(request, sheet, (nearest, at), past) else {
+                return Found::Stale;
+            };
+            let (first, through) = steady.into_inner();
+            if !slots.is_empty() {
+                return Found::Doubted(Doubted {
+                    bytes: page.bytes.clone(),
+                    slots,
+                    since: first,
+                    through,
+                });
+            }
+            page.checked.fetch_max(through.0, Relaxed);
+            since = since.min(first);
         }
-        if at < page.since {
-            return Found::Stale;
-        }
-        let Sheet { rows, reply, .. } = Sheet::of(&page.bytes);
-        out.extend_from_slice(reply);
-        Found::Exact(Served { epoch: at, since: page.since, rows: rows as u64 })
+        out.extend_from_slice(sheet.reply);
+        Found::Exact(Served { epoch: at, since, rows: sheet.rows as u64 })
     }
 
-    /// `None` if a page that is exact at one epoch is still so at a later one.
+    /// For a page that is exact at one epoch: the slots that may differ `at` another, and when the reply is as it is there.
+    /// `None` if its body may differ.
     fn check(
         &self,
-        page: &Page,
         request: &Request,
-        (checked, at): (Epoch, Epoch),
-    ) -> Option<Found> {
-        let (stamps, heard, sheet) = (&self.stamps, self.stamps.heard(), Sheet::of(&page.bytes));
-        let body = sheet.body.iter().map(|mark| stamps.last(*mark));
-        let changed = body.fold(stamps.last_of_any(&request.cache.definition.sources), Epoch::max);
-        if at > heard || changed > checked {
-            return Some(Found::Stale);
-        }
-        let (mut slots, mut changed) = (SmallVec::new(), checked);
-        for (slot, mark) in (0..).zip(sheet.slot_marks) {
-            let last = stamps.last(*mark);
-            if last > checked {
-                slots.push(slot);
-                changed = changed.max(last);
-            }
-        }
-        if slots.is_empty() {
-            page.checked.fetch_max(heard.0, Relaxed);
+        sheet: Sheet,
+        (exact, at): (Epoch, Epoch),
+        past: &impl Past,
+    ) -> Option<(Slots, Stretch)> {
+        let (stamps, between) = (&self.stamps, exact.min(at)..=exact.max(at));
+        let mut steady = Some(stamps.clear_around(&request.cache.definition.sources, at))
+            .filter(|it| it.contains(&exact))?;
+        // Equal bytes would not prove that nothing has changed in between, so only the stamps say since when.
+        let mut is_same = |own: Stretch| {
+            steady = *steady.start().max(own.start())..=*steady.end().min(own.end());
+            own.contains(&exact)
+        };
+        let of_window = |window: Window| match stamps.steady_around(mark_of(window.hash), at) {
+            own if own.contains(&exact) => own,
+            _ if past.spares(window, *between.start(), *between.end()) => between.clone(),
+            own => own,
+        };
+        let body = sheet.body.iter().map(|mark| stamps.steady_around(*mark, at));
+        if !body.chain(sheet.windows().map(of_window)).all(&mut is_same) {
             return None;
         }
-        // Equal bytes would not prove that nothing has changed in between, so only the stamps say since when.
-        let (since, through) = if changed <= at { (changed, heard) } else { (at, at) };
-        Some(Found::Doubted(Doubted { bytes: page.bytes.clone(), slots, since, through }))
+        let slots =
+            (0..).zip(sheet.slot_marks).filter(|(_, it)| !is_same(stamps.steady_around(**it, at)));
+        let slots = slots.map(|(slot, _)| slot).collect();
+        Some((slots, steady))
     }
 
     /// Gives a page its patched `reply`, unless another reader has been quicker.

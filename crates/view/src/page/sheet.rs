@@ -1,17 +1,18 @@
 //! The bytes of a page: its reply, and all that it takes to check and to patch that.
 //!
 //! ```text
-//! sheet = rows, arguments, the body's marks, the slots' marks, slots, kinds, reply
+//! sheet = rows, arguments, the body's marks, its windows, the slots' marks, slots, kinds, reply
 //! slot  = which decoration, which of its kinds, the source key
 //! kinds = for each decoration that has slots, and each row: which kind it shows
 //! ```
 //!
 //! Each part but the reply follows its length. No offset into the reply is kept, so a patch may change a field's length.
 //!
-//! Invariant: every key that the fill read has a mark, among the body's unless it has a slot.
+//! Invariant: every key that the fill read has a mark, among the body's unless it has a slot, or else a window.
 
 use tributary_schema::varint::{put, put_number, take, take_number};
 
+use super::Window;
 use super::patch::Patterns;
 use super::stamps::{Mark, mark_of};
 use crate::program::Table;
@@ -25,6 +26,7 @@ pub struct Sheet<'a> {
     pub rows: usize,
     pub args: &'a [u8],
     pub body: &'a [Mark],
+    windows: &'a [u8],
     pub slot_marks: &'a [Mark],
     slots: &'a [u8],
     pub kinds: &'a [Kind],
@@ -46,7 +48,8 @@ impl<'a> Sheet<'a> {
     pub fn size(args: &[u8], table: &Table, reply: &[u8]) -> usize {
         let (slots, names) = table.reads.size_of_decorations();
         let kinds = table.decorations() * table.rows * size_of::<Kind>();
-        12 + args.len()
+        13 + args.len()
+            + table.reads.windows().map(|it| 12 + it.after.len() + it.through.len()).sum::<usize>()
             + size_of::<Mark>() * table.reads.keys.len()
             + 4 * slots
             + names
@@ -75,8 +78,10 @@ impl<'a> Sheet<'a> {
             put_number(&mut slots, kind);
             put(&mut slots, key);
         }
+        let mut windows = Vec::new();
+        table.reads.windows().for_each(|it| it.write(&mut windows));
         put_number(out, table.rows);
-        for part in [args, fixed.as_flattened(), marks.as_flattened(), &slots] {
+        for part in [args, fixed.as_flattened(), &windows, marks.as_flattened(), &slots] {
             put(out, part);
         }
         put_number(out, patterns.decorations().len() * table.rows * size_of::<Kind>());
@@ -90,10 +95,23 @@ impl<'a> Sheet<'a> {
     #[inline]
     pub fn of(mut rest: &'a [u8]) -> Self {
         let rows = take_number(&mut rest).expect("it was written here");
-        let [args, body, slot_marks, slots, kinds] =
-            [(); 5].map(|()| take(&mut rest).expect("it was written here"));
+        let [args, body, windows, slot_marks, slots, kinds] =
+            [(); 6].map(|()| take(&mut rest).expect("it was written here"));
         let (body, slot_marks) = (body.as_chunks().0, slot_marks.as_chunks().0);
-        Self { rows, args, body, slot_marks, slots, kinds: kinds.as_chunks().0, reply: rest }
+        Self {
+            rows,
+            args,
+            body,
+            windows,
+            slot_marks,
+            slots,
+            kinds: kinds.as_chunks().0,
+            reply: rest,
+        }
+    }
+
+    pub fn windows(mut self) -> impl Iterator<Item = Window<'a>> {
+        std::iter::from_fn(move || Window::take(&mut self.windows))
     }
 
     /// In the order of their marks, which is that of their patterns.

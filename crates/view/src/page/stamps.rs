@@ -3,11 +3,15 @@
 //! A bucket has the last few keys that changed among those that fall in it, and the latest epoch of any that it
 //! has forgotten. With one epoch for each bucket, a page of a hundred keys would nearly always be in doubt.
 //!
+//! Reads are a few epochs behind the frames. So an entry also says how long its key had been left alone before that
+//! change, or each read until then would have to doubt it.
+//!
 //! The stamps follow the frames by themselves, so a page is never kept waiting by the circuits' steps.
 //!
 //! Invariant: one thread writes at a time. Before `heard` passes a change, its key has a stamp at least as late, or its
 //! bucket, its source or the whole table has.
 
+use std::ops::RangeInclusive;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
@@ -16,13 +20,18 @@ use tributary_epoch::{Cluster, Epoch, Frame, Roster};
 use tributary_host::{Bug, Host};
 use tributary_schema::{KeyHash, SourceId};
 
-/// An entry is an epoch, and then so many bits of a key's [`Mark`].
-const TAG_BITS: u32 = 20;
+/// An entry is an epoch, how many epochs at least its key's change before that is older, and some bits of its [`Mark`].
+const EPOCH_SHIFT: u32 = 20;
+const TAG_BITS: u32 = 16;
+const LONGEST_GAP: u64 = (1 << (EPOCH_SHIFT - TAG_BITS)) - 1;
 const TAG: u64 = (1 << TAG_BITS) - 1;
 /// Sources that share a slot only cost each other some fills.
 const SOURCES: usize = 64;
 /// A longer roster stamps its whole source, since hearing a frame must not take long.
 const LONGEST_ROSTER: usize = 4096;
+
+/// Epochs at all of which something is the same.
+pub type Stretch = RangeInclusive<Epoch>;
 
 /// A short hash of a source key.
 pub type Mark = [u8; 4];
@@ -59,10 +68,11 @@ impl Stamps {
         size_of_val(&*self.buckets)
     }
 
+    /// Only an empty entry has a tag of zero.
     #[inline]
     fn find(&self, mark: Mark) -> (&Bucket, u64) {
         let mark = u64::from(u32::from_le_bytes(mark));
-        (&self.buckets[((mark * self.buckets.len() as u64) >> 32) as usize], mark & TAG)
+        (&self.buckets[((mark * self.buckets.len() as u64) >> 32) as usize], (mark & TAG).max(1))
     }
 
     fn of_source(&self, source: SourceId) -> &AtomicU64 {
@@ -115,31 +125,44 @@ impl Stamps {
     }
 
     fn stamp(&self, hash: KeyHash, Epoch(epoch): Epoch) {
-        assert!(epoch.leading_zeros() >= TAG_BITS, "that is centuries of epochs");
+        assert!(epoch.leading_zeros() >= EPOCH_SHIFT, "that is centuries of epochs");
         let (bucket, tag) = self.find(mark_of(hash));
         let order = |entry: &&AtomicU64| (entry.load(Relaxed) & TAG != tag, entry.load(Relaxed));
         let entry = bucket.entries.iter().min_by_key(order).expect("a bucket has entries");
-        if let (true, old) = order(&entry) {
-            bucket.forgotten.store(old >> TAG_BITS, Release);
-        }
-        entry.store(epoch << TAG_BITS | tag, Release);
+        let (is_another, old) = order(&entry);
+        let gap = match old >> EPOCH_SHIFT {
+            last if is_another => {
+                bucket.forgotten.store(last, Release);
+                LONGEST_GAP
+            }
+            last if last == epoch => return,
+            last => LONGEST_GAP.min(epoch - last),
+        };
+        entry.store(epoch << EPOCH_SHIFT | gap << TAG_BITS | tag, Release);
     }
 
-    /// The last epoch that left it in doubt which keys of these sources had changed.
+    /// The epochs around `at` that have been heard, and between which it is known which keys of these sources changed.
     #[inline]
-    pub fn last_of_any(&self, sources: &[SourceId]) -> Epoch {
+    pub fn clear_around(&self, sources: &[SourceId], at: Epoch) -> Stretch {
+        let heard = self.heard();
         let each = sources.iter().map(|source| self.of_source(*source).load(Acquire));
-        Epoch(each.fold(self.all.load(Acquire), u64::max))
+        let doubt = Epoch(each.fold(self.all.load(Acquire), u64::max));
+        if (doubt..=heard).contains(&at) { doubt..=heard } else { at..=at }
     }
 
-    /// No later epoch has changed the key, but for [those](Self::last_of_any).
+    /// Of [those](Self::clear_around), the ones at which a key is as it is `at` one.
     #[inline]
-    pub fn last(&self, mark: Mark) -> Epoch {
+    pub fn steady_around(&self, mark: Mark, at: Epoch) -> Stretch {
         let (bucket, tag) = self.find(mark);
         let own = |entry: u64| if entry & TAG == tag { entry } else { 0 };
-        let last = bucket.entries.iter().fold(0, |last, it| last | own(it.load(Acquire)));
+        let entry = bucket.entries.iter().fold(0, |last, it| last.max(own(it.load(Acquire))));
+        let (since, through) = match entry >> EPOCH_SHIFT {
+            last if last <= at.0 => (last, u64::MAX),
+            last => (last.saturating_sub(entry >> TAG_BITS & LONGEST_GAP), last - 1),
+        };
         // An entry is replaced only after `forgotten` has risen, so that must be read last.
-        Epoch((last >> TAG_BITS).max(bucket.forgotten.load(Acquire)))
+        let since = Epoch(since.max(bucket.forgotten.load(Acquire)));
+        if since <= at { since..=Epoch(through) } else { at..=at }
     }
 }
 
@@ -157,7 +180,11 @@ mod tests {
     }
 
     fn is_unchanged(stamps: &Stamps, key: usize, since: u64) -> bool {
-        stamps.last_of_any(&[SOURCE]).max(stamps.last(mark_of(hash(key)))) <= Epoch(since)
+        let at = Epoch(1 << 20);
+        stamps.hear_of(&[], at);
+        let known =
+            [stamps.clear_around(&[SOURCE], at), stamps.steady_around(mark_of(hash(key)), at)];
+        known.iter().all(|it| it.contains(&Epoch(since)))
     }
 
     #[test]
@@ -173,6 +200,15 @@ mod tests {
         assert!(changed().all(|(key, epoch)| !is_unchanged(&stamps, key, epoch - 1)));
         let idle = changed().filter(|(_, epoch)| *epoch <= 98_000);
         assert!(idle.filter(|(key, _)| !is_unchanged(&stamps, *key, 98_000)).count() < 100);
+    }
+
+    #[test]
+    fn a_change_does_not_hide_the_quiet_before_it() {
+        let stamps = Stamps::new(1 << 10);
+        let steady = |at| stamps.steady_around(mark_of(hash(1)), Epoch(at));
+        [90, 100, 100].into_iter().for_each(|epoch| stamps.stamp(hash(1), Epoch(epoch)));
+        let expected = [(89, 89), (90, 99), (90, 99), (100, u64::MAX)];
+        assert_eq!([89, 90, 99, 100].map(steady), expected.map(|it| Epoch(it.0)..=Epoch(it.1)));
     }
 
     #[test]

@@ -75,6 +75,13 @@ fn run(catalog: &Catalog, seed: u64, ways: &mut Ways) {
     }
 }
 
+impl Past for &[Model] {
+    fn spares(&self, window: Window, earlier: Epoch, later: Epoch) -> bool {
+        let models = &self[earlier.0 as usize + 1..=later.0 as usize];
+        !models.iter().flat_map(|it| it.changed_places(window.hash)).any(|it| window.has(it))
+    }
+}
+
 /// As a node does.
 fn read(
     (pages, policy): (&Pages, &Policy),
@@ -86,7 +93,7 @@ fn read(
     let (At::Latest(epoch) | At::Exactly(epoch)) = request.at;
     let (key, mut machine) = (Key::new(request.cache, request.args), Machine::take());
     let (model, found) =
-        (&models[epoch.0 as usize], pages.read((request, &key), (epoch, NOW), out));
+        (&models[epoch.0 as usize], pages.read((request, &key), (epoch, NOW), &models, out));
     let reads = matches!(found, Found::Absent).then(|| policy.record(key.hash));
     match found {
         Found::Exact(served) => {

@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::ops::{Index, IndexMut};
 
 use smallvec::SmallVec;
-use tributary_schema::{KeyHash, SourceId};
+use tributary_schema::{Blob, KeyHash, SourceId};
 use tributary_shard::Haul;
 use tributary_value::row::{self, Field};
 use tributary_value::{Direction, Expr, Scope, SqlResult, Value, key, meter};
@@ -15,6 +15,7 @@ use tributary_value::{Direction, Expr, Scope, SqlResult, Value, key, meter};
 use super::rank::{Ranked, Try};
 use super::steps::{Body, Inputs, Part, Register};
 use crate::dataflow::{Page, evaluate};
+use crate::page::Window;
 
 /// The buffer of values starts with a null.
 pub(super) const NULL: u32 = 0;
@@ -62,15 +63,29 @@ pub struct Reads {
     /// For each of the last, which are its decorations': which one asked, for which kind of row, and where its name ends.
     pub(super) decorated: Vec<[u32; 3]>,
     pub(super) names: Vec<u8>,
+    /// For each that was a scan's only one, and was not read whole: its position, and the bounds of its [`Window`].
+    pub(super) bounds: Vec<(usize, [Blob; 2])>,
 }
 
 impl Reads {
+    pub(super) fn clear(&mut self) {
+        self.keys.clear();
+        self.bounds.clear();
+    }
+
+    pub fn windows(&self) -> impl Iterator<Item = Window<'_>> {
+        self.bounds.iter().map(|(at, [after, through])| {
+            let (source, hash) = self.keys[*at];
+            Window { source, hash, after, through }
+        })
+    }
+
     /// How many keys its decorations read, and how many bytes those have.
     pub fn size_of_decorations(&self) -> (usize, usize) {
         (self.decorated.len(), self.names.len())
     }
 
-    /// The keys that its body read, and those of its decorations, each after its decoration and its kind.
+    /// The keys that its body read and that have no window, and those of its decorations, each after its decoration and its kind.
     pub fn split(
         &self,
     ) -> (
@@ -83,7 +98,9 @@ impl Reads {
             let name = std::mem::replace(&mut start, *end as usize)..*end as usize;
             (*by as usize, *kind as usize, *hash, &self.names[name])
         });
-        (body.iter().map(|(_, hash)| *hash), decorated)
+        let mut bounded = self.bounds.iter().map(|it| it.0).peekable();
+        let whole = body.iter().enumerate().filter(move |(at, _)| bounded.next_if_eq(at).is_none());
+        (whole.map(|(_, (_, hash))| *hash), decorated)
     }
 }
 

@@ -69,7 +69,7 @@ impl Program {
             Some(checked) if starts_checked(plan, args)? => checked,
             _ => &self.unchecked,
         };
-        machine.reads.keys.clear();
+        machine.reads.clear();
         loop {
             let outcome = machine.run(body, args, sources).await;
             match &self.checked {

@@ -90,6 +90,11 @@ impl Machine {
                     haul.ask_for((scan.source.id, asker(registers, *groups, row)), &range);
                 }
             }
+            if let (1, Some((_, only))) = (haul.hashes().len(), haul.lacking().next()) {
+                let bounds =
+                    [only.after, only.through].map(|it| Blob::copy(it.unwrap_or_default()));
+                self.reads.bounds.push((self.reads.keys.len(), bounds));
+            }
         } else {
             self.ask(&scan.source, keys, *groups)?;
         }
@@ -115,7 +120,7 @@ impl Machine {
     }
 
     pub(super) fn finish_scan(&mut self, step: &Scan) -> SqlResult<()> {
-        let Self { haul, registers, tries, .. } = self;
+        let Self { haul, registers, tries, reads, .. } = self;
         haul.finish();
         let (bytes, entries) = (&haul.found.bytes, &haul.found.entries);
         count_rows(entries.len(), step.columns.len())?;
@@ -132,6 +137,11 @@ impl Machine {
             }
             for group in entries.chunk_by(|a, b| a.asker.group == b.asker.group) {
                 tried.pending[group[0].asker.group as usize].is_cut = group.len() >= tried.window;
+            }
+            if let (1, Some(last)) = (haul.hashes().len(), entries.get(tried.window - 1)) {
+                let at = reads.keys.len() - 1;
+                let [after, _] = reads.bounds.pop_if(|it| it.0 == at).unwrap_or_default().1;
+                reads.bounds.push((at, [after, Blob::copy(last.place(bytes))]));
             }
         }
         Ok(())

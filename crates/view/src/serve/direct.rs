@@ -106,13 +106,13 @@ impl Direct {
 
     #[inline]
     fn read_page(&self, read: Read, out: &mut BytesMut) -> Result<Served, Has> {
-        let (Keeping { pages, residents, .. }, Read { request, key, epoch }) =
+        let (Keeping { pages, residents, cluster, .. }, Read { request, key, epoch }) =
             (&*self.keeping, read);
         if !request.cache.shelves.was_used() {
             return Err(Has::Nothing);
         }
         self.keeping.stamp_frames(epoch);
-        match pages.read((request, key), (epoch, residents.now()), out) {
+        match pages.read((request, key), (epoch, residents.now()), cluster, out) {
             Found::Exact(served) => Ok(served),
             Found::Doubted(doubted) => self.patch(read, doubted, out).ok_or(Has::Page),
             Found::Stale => Err(Has::Page),

@@ -58,6 +58,11 @@ impl Model {
         next
     }
 
+    pub fn changed_places(&self, hash: KeyHash) -> impl Iterator<Item = &[u8]> {
+        let own = self.changes.iter().filter(move |((it, key), _)| KeyHash::of(*it, key) == hash);
+        own.flat_map(|(_, changes)| changes).map(|change| &*change.place)
+    }
+
     fn within(&self, source: &Source, range: &KeyRange) -> impl Iterator<Item = (&Bytes, &Bytes)> {
         let places = self.entries.get(&(source.id, range.key.clone().into())).into_iter().flatten();
         places
