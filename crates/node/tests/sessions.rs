@@ -594,7 +594,10 @@ async fn figure(session: &mut Session, column: &str) -> i64 {
 #[tokio::test(start_paused = true)]
 async fn results_that_nobody_reads_cost_nothing_and_are_right_when_someone_does() {
     const USERS: i64 = 2000;
-    let (_network, nodes) = start(11).await;
+    let init = tributary_fleet::Init { nodes: 3, shards: Some(4), replicas: 3 };
+    // With time to spare, a node would catch them up in the background.
+    let (_network, nodes) =
+        common::start_tuned(11, init, |it| it.thresholds.spare_burst = Duration::ZERO).await;
     let session = &mut nodes[0].gateway.session();
     let profile = |user: &str| {
         format!(

@@ -40,7 +40,7 @@ pub struct Thresholds {
     pub sieve_bytes: usize,
     /// A subplan may be shared if its state packs into so many bytes, for each kibibyte of its rows.
     pub least_shared: usize,
-    /// How long each thread may spend at once on keeping results, before the node is thrifty.
+    /// How long each thread may spend at once on circuits, before the node is [busy](crate::keep).
     pub keeping_burst: Duration,
     /// The same for catching up parked results that nobody reads. With none, they wait for a reader.
     pub spare_burst: Duration,

@@ -61,8 +61,8 @@ use crate::cache::tally::Answer;
 pub use crate::config::{Config, Thresholds};
 use crate::dataflow::shared::Subplans;
 use crate::keep::Keeping;
+use crate::keep::allowance::Allowance;
 use crate::keep::policy::Policy;
-use crate::keep::thrift::Thrift;
 use crate::key::Key;
 use crate::maintain::inbox::Inbox;
 use crate::maintain::{Eviction, Maintainer, barrier};
@@ -118,11 +118,7 @@ impl Views {
                 config.thresholds.least_shared,
             )),
             policy,
-            thrift: Thrift::new(
-                config.thresholds.keeping_burst,
-                config.thresholds.spare_burst,
-                host.threads() as u32,
-            ),
+            time_for_circuits: Allowance::new(config.thresholds.keeping_burst, host.threads()),
             inbox: inbox.clone(),
         });
         let misses = Misses::start(keeping.clone(), caches.clone(), budget);

@@ -57,7 +57,6 @@ pub struct Served {
 pub struct Formats {
     pub(crate) binary: u64,
     /// Whether each row has its [rank](crate::render::merge) before it. No owner is asked for that.
-    #[serde(skip)]
     pub(crate) has_ranks: bool,
 }
 

@@ -19,7 +19,7 @@ async fn read_often(stage: &Stage, sql: &str, times: usize) {
 
 #[tokio::test(start_paused = true)]
 async fn a_cheap_key_that_a_busy_node_has_read_is_served_beside_a_lost_shard() {
-    let refusals = async |is_busy| {
+    let refusals = async |is_busy, written| {
         let mut layout = Layout { replicas: 1, shards: 3, ..Layout::default() };
         if is_busy {
             layout.config.thresholds.keeping_burst = Duration::ZERO;
@@ -31,7 +31,9 @@ async fn a_cheap_key_that_a_busy_node_has_read_is_served_beside_a_lost_shard() {
         for sql in &reads {
             read_often(&stage, sql, 10).await;
         }
-        stage.run("INSERT INTO votes SELECT n, 1 FROM generate_series(1, 12) n").await;
+        stage
+            .run(&format!("INSERT INTO votes SELECT n, 1 FROM generate_series(1, {written}) n"))
+            .await;
         sleep(2000 * MS).await;
         stage.fleet.kill(2);
         sleep(5000 * MS).await;
@@ -41,8 +43,9 @@ async fn a_cheap_key_that_a_busy_node_has_read_is_served_beside_a_lost_shard() {
         }
         refusals
     };
-    assert_eq!(refusals(false).await, 0);
-    assert_eq!(refusals(true).await, 0, "a busy node refuses keys that it has read");
+    assert_eq!(refusals(false, 12).await, 0);
+    assert_eq!(refusals(true, 12).await, 0, "a busy node refuses keys that it has read");
+    assert_eq!(refusals(true, 30_000).await, 0, "they do not outlast a large write");
 }
 
 #[tokio::test(start_paused = true)]

@@ -18,7 +18,6 @@ use crate::cache::oversized::{Oversized, REPORTED_FOR};
 use crate::cache::tally::Tally;
 use crate::dataflow::shared::{Sharing, Subplans};
 use crate::keep::costs::{FillCost, Upkeep};
-use crate::keep::thrift::Debt;
 use crate::key::Key;
 use crate::page::{Patterns, Shelves};
 use crate::program::Program;
@@ -38,13 +37,14 @@ pub struct Published {
     pub(crate) width: usize,
     /// The argument that names the shard where its fills start.
     pub(crate) start: Option<usize>,
+    /// As a count is: its body reads nothing. Its changes are trifles, and its keys lead to few other results.
+    pub(crate) is_only_decorations: bool,
     pub(crate) program: Program,
     pub(crate) patterns: Patterns,
     pub(crate) shelves: Shelves,
     pub(crate) slider: Option<Slider>,
     pub(crate) fill_cost: FillCost,
     pub(crate) upkeep: Upkeep,
-    pub(crate) debt: Debt,
     pub(crate) oversized: Oversized,
     /// Why a read last had to do without it, and when.
     bypass: Mutex<Option<(SqlState, Instant)>>,
@@ -70,9 +70,9 @@ impl Published {
             patterns: Patterns::of(&definition),
             shelves: Shelves::new(definition.clone()),
             start: start_of(&definition),
+            is_only_decorations: first_scan(&plan.body).is_none(),
             fill_cost: FillCost::default(),
             upkeep: Upkeep::default(),
-            debt: Debt::default(),
             oversized: Oversized::default(),
             bypass: Mutex::default(),
             tally: Tally::default(),

@@ -1,4 +1,4 @@
-//! What fills and steps cost on this node, as reckoned from counts and corrected by the clock.
+//! What fills and steps cost on this node, as reckoned from counts and from the clock.
 //!
 //! Invariant: no answer depends on these figures, so racing updates may be lost.
 
@@ -23,12 +23,11 @@ const MOST_DIRECT_READS: u8 = 32;
 /// What a miss takes outside its fill, in microseconds.
 const AROUND_A_FILL: f32 = 16.0;
 
-/// The paces of machines, and of caches whose work is their lookups, differ by less than this.
+/// The meter's steps tell a fill's time to within this factor.
 const USUAL_SPREAD: f32 = 4.0;
 
-/// What a read of a key costs if it is not resident here, in the microseconds of a typical machine.
-/// It is reckoned from counts, which unlike one fill's time do not depend on luck, and then
-/// [corrected](FillCost::corrected) by what such fills have really taken here.
+/// What a read of a key costs if it is not resident here, in microseconds. It is reckoned from counts, which unlike one
+/// fill's time do not depend on luck.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Saving(f32);
 
@@ -62,9 +61,13 @@ impl Saving {
 
     /// What is left for each of so many `reads` after so many `steps` at a `price` each. A result
     /// that is not read is not stepped, so no more steps count than reads.
-    pub fn less_upkeep(self, reads: u8, steps: u8, price: Saving) -> Self {
+    pub fn less_upkeep(self, reads: u8, steps: u8, price: Price) -> Self {
         let share = (f32::from(steps) / f32::from(reads.max(1))).min(1.0);
         Self((self.0 - share * price.0).max(self.0 / 16.0))
+    }
+
+    pub fn price(self) -> Price {
+        Price(self.0)
     }
 
     pub fn score(self, reads: u8, bytes: usize) -> f32 {
@@ -100,14 +103,12 @@ impl Took {
         self.time
     }
 
-    /// None in a simulation, whose clock stands still while anything runs.
-    fn measured(self) -> Option<Price> {
-        (!self.time.is_zero()).then_some(Price(self.time.as_nanos() as f32 / 1000.0))
-    }
-
-    /// Without a clock, each step is taken for a nanosecond.
+    /// A simulation's clock stands still while anything runs, so there each step is taken for a nanosecond.
     pub fn price(self) -> Price {
-        self.measured().unwrap_or(Price(self.steps as f32 / 1000.0))
+        Price(
+            if self.time.is_zero() { self.steps } else { self.time.as_nanos() as u64 } as f32
+                / 1000.0,
+        )
     }
 }
 
@@ -121,27 +122,14 @@ pub async fn timed<T>(work: impl Future<Output = T>) -> (T, Took) {
     (poll_fn(turn).await, took)
 }
 
-/// How many microseconds this node really takes for each one that [`Saving::of_fill`] reckons.
-#[derive(Default)]
-pub struct Slowness(Average);
-
-impl Slowness {
-    fn get(&self) -> f32 {
-        Some(self.0.get()).filter(|pace| *pace > 0.0).unwrap_or(1.0)
-    }
-
-    /// No one fill moves it far, since any may have lost its core or found nothing in memory.
-    fn record(&self, pace: f32) {
-        self.0.record(pace.clamp(self.get() / 4.0, self.get() * 4.0));
-    }
-}
-
 /// What a cache's changes cost on this node.
 #[derive(Default)]
 pub struct Upkeep {
     /// For one result to take one changed row.
     typical: Average,
     spent_nanos: AtomicU64,
+    /// Of the changes that its pages' readers have met, the share that took a run and not just a patch.
+    rerun_share: Average,
 }
 
 impl Upkeep {
@@ -151,10 +139,16 @@ impl Upkeep {
     }
 
     /// Whether a run of the program at this `price` is the cheaper way to take a change. A step also has to wake the
-    /// maintainer, and is taken for changes that nobody reads.
+    /// maintainer, and is taken for changes that nobody reads, and for those that a patch would do for.
     pub fn exceeds(&self, price: Price) -> bool {
-        let around = Saving::of_hop(0).0;
-        price.0 <= 2.0 * (around + self.typical().map_or(around, |step| step.0))
+        let (around, share) =
+            (Saving::of_hop(0).0, Some(self.rerun_share.get()).filter(|it| *it > 0.0));
+        price.0 * share.unwrap_or(1.0)
+            <= 2.0 * (around + self.typical().map_or(around, |step| step.0))
+    }
+
+    pub fn record_change(&self, took_a_run: bool) {
+        self.rerun_share.record(if took_a_run { 1.0 } else { 0.01 });
     }
 
     pub fn record(&self, spent: Price, typical: Option<Price>) {
@@ -172,9 +166,6 @@ impl Upkeep {
 pub struct FillCost {
     work: Average,
     calls: Average,
-    pace: Slowness,
-    /// That pace, less what has been added to this cache's savings for it.
-    unit: Slowness,
     /// What one more element of its list adds to the work.
     part: Average,
     /// In microseconds. Unlike `work`, it knows at once of a join that makes a million pairs.
@@ -208,8 +199,9 @@ impl Average {
 }
 
 impl FillCost {
-    /// Returns the whole cost of this fill.
-    pub fn record(&self, Saving(work): Saving, calls: f32) -> Saving {
+    /// Returns the whole cost of a fill. One that works far more than its lookups say, as for a large join, saves that much.
+    pub fn record(&self, Saving(reckoned): Saving, took: Took, calls: f32) -> Saving {
+        let work = reckoned.max(took.steps as f32 / 1000.0 / USUAL_SPREAD);
         self.work.record(work);
         self.calls.record(calls);
         // Mirrors have come, and fills that are no longer wide must not go on queueing as if they were.
@@ -255,7 +247,7 @@ impl FillCost {
 
     /// What a fill takes, here and on the nodes that it calls. A cache that has only pages knows only of direct ones.
     pub fn usual(&self) -> Duration {
-        let general = self.price_of(Saving::of_hop(0)).0 * self.in_hops();
+        let general = self.usual_saving().0;
         Duration::from_secs_f32(general.max(self.direct().0) / 1e6)
     }
 
@@ -325,14 +317,6 @@ impl FillCost {
         Price(self.time.get()).time()
     }
 
-    pub fn price_of(&self, saving: Saving) -> Price {
-        Price(saving.0 * self.unit.get())
-    }
-
-    pub fn as_saving(&self, price: Price) -> Saving {
-        Saving(price.0 / self.unit.get())
-    }
-
     /// How many other nodes a fill calls.
     pub fn calls(&self) -> f32 {
         self.calls.get()
@@ -346,18 +330,5 @@ impl FillCost {
     /// Whether a fill is less work than asking another node, as for a count that is at hand.
     pub fn is_below_a_hop(&self) -> bool {
         self.work.get() > 0.0 && self.in_hops() < 1.0
-    }
-
-    /// The work of a fill that was `reckoned` from its lookups and `took` so long. A cache whose fills
-    /// take far longer for their lookups than others do, as with a large join, saves that much more.
-    pub fn corrected(&self, reckoned: Saving, took: Took, of_node: &Slowness) -> Saving {
-        if let Some(Price(measured)) = took.measured() {
-            let pace = (AROUND_A_FILL + measured) / reckoned.0;
-            self.pace.record(pace);
-            of_node.record(pace.min(USUAL_SPREAD));
-        }
-        let excess = (self.pace.get() / of_node.get() / USUAL_SPREAD).max(1.0);
-        self.unit.0.set(self.pace.get() / excess);
-        Saving(reckoned.0 * excess)
     }
 }

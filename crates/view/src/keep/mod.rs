@@ -1,12 +1,23 @@
-//! What fills and the maintainer have in common, and the choices that both must make alike.
+//! Which results a node keeps, and in which form. Fills and the maintainer must choose alike.
+//!
+//! ```text
+//!  policy:    is a result worth its bytes? One score for both forms, and one budget.
+//!  allowance: is there time for circuits? If not, the node is busy, and a key gets a page...
+//!  costs:     ...unless running its program again and again has proved dearer than steps.
+//! ```
+//!
+//! A circuit takes each change as it comes, so it needs no shard by the time that it is read. That is worth a fiftieth
+//! of a node's time. The allowance is charged what circuits would have cost, so a node stays busy for as long as its load lasts.
+//! The circuits that it had take no more steps, and their next readers *reassemble* them as pages.
 //!
 //! Invariant: no answer depends on those choices.
 
+pub mod allowance;
 pub mod costs;
 pub mod policy;
-pub mod thrift;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tributary_epoch::{Cluster, Epoch};
 use tributary_host::Host;
@@ -14,8 +25,8 @@ use tributary_shard::Shards;
 
 use crate::cache::published::Published;
 use crate::dataflow::shared::Subplans;
+use crate::keep::allowance::Allowance;
 use crate::keep::policy::Policy;
-use crate::keep::thrift::Thrift;
 use crate::maintain::inbox::Inbox;
 use crate::page::Pages;
 use crate::resident::parking::Quarter;
@@ -31,18 +42,25 @@ pub struct Keeping {
     pub pages: Pages,
     pub subplans: Arc<Subplans>,
     pub policy: Policy,
-    pub thrift: Thrift,
+    pub time_for_circuits: Allowance,
     pub inbox: Arc<Inbox>,
 }
 
 impl Keeping {
-    pub fn is_thrifty_with(&self, cache: &Published) -> bool {
-        self.thrift.applies_to(&cache.debt, self.residents.quarter())
+    #[inline]
+    pub fn is_busy(&self) -> bool {
+        self.charge_for_circuits(Duration::ZERO)
+    }
+
+    /// Notes what a circuit takes, or would take, and returns whether the node is busy.
+    #[inline]
+    pub fn charge_for_circuits(&self, time: Duration) -> bool {
+        self.time_for_circuits.spend(time, self.residents.quarter()).is_zero()
     }
 
     /// Whether this node has no time for a cache's circuits, and can do without them and their owners.
     pub fn prefers_pages(&self, cache: &Published) -> bool {
-        cache.fill_cost.is_at_hand() && self.is_thrifty_with(cache)
+        cache.fill_cost.is_at_hand() && self.is_busy()
     }
 
     /// Whether a result's readers make a page of it instead, so that no step has to wait for it.
@@ -69,7 +87,7 @@ impl Keeping {
             tokio::time::sleep(Quarter::LENGTH).await;
             self.residents.begin_quarter();
             // Pages may have earned more room, though no write or offer comes.
-            if self.thrift.applies_to_any(self.residents.quarter()) {
+            if self.is_busy() {
                 self.inbox.nudge();
             }
             self.pages.sweep().await;

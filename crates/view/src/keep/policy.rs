@@ -6,8 +6,7 @@
 //! cost is taken off, at prices that are measured as it is stepped. Who owns a key, and which nodes
 //! are away, play no part: in a large cluster some node always is.
 //!
-//! [Pages](crate::page) and circuits have one budget, and are compared by that score. Whether there is time to build a circuit
-//! at all is [thrift's](crate::keep::thrift) to say.
+//! [Pages](crate::page) and circuits have one budget, and are compared by that score.
 //!
 //! Counts saturate, so the hottest keys are read without writing to shared memory, and all are
 //! halved from time to time. A key that was hot would outlast many halvings, so a result's count
@@ -18,7 +17,7 @@ use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicUsize};
 use std::time::Duration;
 
 use crate::cache::published::Published;
-use crate::keep::costs::{FillCost, Price, Saving, Slowness, Took};
+use crate::keep::costs::{FillCost, Price, Saving};
 use crate::resident::resting::RESULT_OVERHEAD;
 
 /// A key that has been read this often of late is surely hot, and no accident of the sketch.
@@ -132,15 +131,14 @@ pub struct Policy {
     /// The bits of the score to beat. Zero while there is room.
     bar: AtomicU32,
     is_overloaded: AtomicBool,
-    pace: Slowness,
 }
 
 impl Policy {
     pub fn new(budget: usize) -> Self {
         let counters = (budget / 128).clamp(1 << 10, 1 << 24);
         let sketch = std::iter::repeat_with(Frequency::default).take(counters).collect();
-        let (recorded, bar, is_overloaded, pace) = Default::default();
-        Self { sketch, recorded, bar, is_overloaded, pace }
+        let (recorded, bar, is_overloaded) = Default::default();
+        Self { sketch, recorded, bar, is_overloaded }
     }
 
     pub fn fixed_size(&self) -> usize {
@@ -212,10 +210,6 @@ impl Policy {
     pub fn believed(&self, reads: u8) -> u8 {
         let least = if self.is_overloaded.load(Relaxed) { POPULAR } else { 2 };
         if reads >= least { reads - 2 } else { 0 }
-    }
-
-    pub fn saving_of_fill(&self, cost: &FillCost, reckoned: Saving, took: Took) -> Saving {
-        cost.corrected(reckoned, took, &self.pace)
     }
 
     /// Whether a key that has yet to be filled stands a chance, even if its result takes only half

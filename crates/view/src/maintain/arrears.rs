@@ -11,9 +11,8 @@ use tributary_schema::{KeyHash, SourceId};
 use tributary_shard::Sieve;
 
 use super::gather::Interest;
-use super::inventory::Inventory;
+use super::inventory::{Inventory, Slot};
 use super::step::Arrivals;
-use super::tables::Slot;
 use crate::resident::history::Step;
 
 /// The arrivals that are exact only at some epoch before the step's start.
@@ -27,7 +26,7 @@ pub struct Behind<'a> {
 impl<'a> Behind<'a> {
     pub fn new(arrivals: &'a Arrivals, inventory: &Inventory, step: Step) -> Self {
         let behind = arrivals.results.iter().filter(|(_, it)| it.exact_at < step.start);
-        let held = behind.filter_map(|(slot, _)| Some((*slot, inventory.results().get(*slot)?)));
+        let held = behind.filter_map(|(slot, _)| Some((*slot, inventory.get(*slot)?)));
         let sources = held.clone().flat_map(|(_, it)| &it.resident.cache.definition.sources);
         Self { arrivals, sources: sources.copied().collect(), slots: held.map(|it| it.0).collect() }
     }

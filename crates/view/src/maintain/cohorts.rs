@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use rustc_hash::FxHashSet;
 use tributary_schema::{Cache, CacheId, SourceId};
 
-use super::tables::Slot;
+use super::inventory::Slot;
 use crate::cache::published::CacheHandle;
 use crate::resident::Resident;
 use crate::resident::parking::Doom;
@@ -21,7 +21,7 @@ use crate::resident::parking::Doom;
 pub struct Cohorts {
     living: BTreeMap<CacheId, Cohort>,
     /// None is empty. A slot may have been freed since, and be in use again.
-    dead: Vec<BTreeSet<u32>>,
+    dead: Vec<BTreeSet<Slot>>,
     /// Those that the living read.
     pub sources: FxHashSet<SourceId>,
 }
@@ -29,7 +29,7 @@ pub struct Cohorts {
 struct Cohort {
     cache: CacheHandle,
     doom: Doom,
-    members: BTreeSet<u32>,
+    members: BTreeSet<Slot>,
 }
 
 impl Cohorts {
@@ -37,7 +37,7 @@ impl Cohorts {
         let new = || Cohort { cache: cache.clone(), doom: Doom::default(), members: [].into() };
         let cohort = self.living.entry(cache.definition.id).or_insert_with(new);
         self.sources.extend(&cache.definition.sources);
-        cohort.members.insert(slot as u32);
+        cohort.members.insert(slot);
         cohort.cache.keys.fetch_add(1, Relaxed);
         cohort.cache.bytes.fetch_add(size, Relaxed);
         cohort.doom.clone()
@@ -55,7 +55,7 @@ impl Cohorts {
 
     pub fn leave(&mut self, resident: &Resident, slot: Slot, size: usize) {
         let Some(cohort) = self.of(resident) else { return };
-        cohort.members.remove(&(slot as u32));
+        cohort.members.remove(&slot);
         cohort.cache.keys.fetch_sub(1, Relaxed);
         cohort.cache.bytes.fetch_sub(size, Relaxed);
         if cohort.members.is_empty() {
@@ -91,6 +91,6 @@ impl Cohorts {
     pub fn pop_dead(&mut self) -> Option<Slot> {
         let slot = self.dead.last_mut()?.pop_last();
         self.dead.pop_if(|members| members.is_empty());
-        slot.map(|slot| slot as Slot)
+        slot
     }
 }

@@ -11,8 +11,8 @@
 //!
 //! Invariant: after a pinned cursor, and after a log's `gap`, the log has every change that it was told of, or a hole in its place.
 
-use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
@@ -20,7 +20,6 @@ use tributary_epoch::Epoch;
 use tributary_schema::{KeyHash, SourceId};
 
 use super::changes::{Backlog, Changes, Dated, Name, Weight, size_of_changes};
-use super::tables::Striped;
 use crate::resident::parking::Signal;
 
 /// A member that is further behind than its crowd's log goes is filled again.
@@ -32,7 +31,7 @@ const CURSOR_SIZE: usize = 48;
 
 /// A stretch of epochs that has logs of its own. The changes that a step's newcomers have missed are gathered
 /// again, apart from all others, so that no other reader waits for those or is lost with them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Run(u64);
 
 impl Run {
@@ -186,7 +185,7 @@ impl Log {
 }
 
 pub struct Feed {
-    logs: Striped<(Run, KeyHash), Log>,
+    logs: BTreeMap<(Run, KeyHash), Log>,
     /// The longest tail of a crowd.
     longest: usize,
     last_run: Run,
@@ -195,8 +194,8 @@ pub struct Feed {
 }
 
 impl Feed {
-    pub fn new(longest: usize, budget: usize) -> Self {
-        Self { logs: Striped::new(budget), longest, last_run: Run::CURRENT, holes: 0, bytes: 0 }
+    pub fn new(longest: usize) -> Self {
+        Self { logs: BTreeMap::new(), longest, last_run: Run::CURRENT, holes: 0, bytes: 0 }
     }
 
     pub fn bytes(&self) -> usize {
@@ -210,7 +209,7 @@ impl Feed {
 
     /// Changes a log, which exists for as long as it has a pin or a crowd.
     fn edit<T>(&mut self, id: (Run, KeyHash), change: impl FnOnce(&mut Log) -> T) -> T {
-        let log = self.logs.get_or_insert_with(id, || {
+        let log = self.logs.entry(id).or_insert_with(|| {
             self.bytes += LOG_SIZE;
             Log::default()
         });
@@ -258,7 +257,7 @@ impl Feed {
         }
         let (mut signals, longest) = (Vec::new(), self.longest);
         for hash in news.hashes() {
-            if self.logs.get(&(news.run, hash)).is_none() {
+            if !self.logs.contains_key(&(news.run, hash)) {
                 continue;
             }
             self.edit((news.run, hash), |log| {
@@ -350,7 +349,7 @@ impl Feed {
         Some(&self.logs.get(&(Run::CURRENT, hash))?.crowd.as_ref()?.0)
     }
 
-    /// Every key that has a crowd and some others, in no order, and how many they are.
+    /// Every key that has a crowd and some others, and how many they are.
     pub fn keys(&self) -> (impl Iterator<Item = KeyHash>, usize) {
         (self.logs.keys().map(|(_, hash)| *hash), self.logs.len())
     }

@@ -3,7 +3,8 @@
 //!
 //! Invariant: a result is [routed](super::routes) from each source key that its circuit reads.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Index;
 use std::sync::Arc;
 
 use tributary_epoch::Epoch;
@@ -14,7 +15,6 @@ use super::cohorts::Cohorts;
 use super::feed::{Cursor, Cursors, News, Run, Standing};
 use super::job::Update;
 use super::routes::Routes;
-use super::tables::{Slot, Slots, Striped};
 use crate::dataflow::{Reroutes, Sorted};
 use crate::keep::costs::{Price, Saving};
 use crate::keep::policy::{Frequency, Popularity, Tick};
@@ -33,10 +33,13 @@ const BUSY: u8 = 8;
 /// So many versions are dropped at once, and as many more as have been made since the last time.
 const FORGOTTEN_AT_ONCE: usize = 1024;
 
+/// A result's [hash](crate::key::Key::hash). Of two keys that share one, only one is held.
+pub type Slot = u64;
+
 pub struct Inventory {
     residents: Arc<Residents>,
-    results: Slots<Held>,
-    by_hash: Striped<u64, Slot>,
+    /// A hash table would move all that it holds when it grows, while every write waits.
+    results: BTreeMap<Slot, Box<Held>>,
     cohorts: Cohorts,
     pub routes: Routes,
     /// Versions whose predecessors are still readable, oldest first.
@@ -82,8 +85,7 @@ impl Held {
         // Others may be behind the same changes, but any of them may be the last.
         let size = self.size + self.put_off().bytes;
         let reads = self.resident.reads.get(now);
-        let price = self.resident.cache.fill_cost.as_saving(self.price_of_one());
-        self.saving.less_upkeep(reads, self.steps.get(), price).score(reads, size)
+        self.saving.less_upkeep(reads, self.steps.get(), self.price_of_one()).score(reads, size)
     }
 
     /// Until it or another result of its cache has been stepped, a guess from what its fill took.
@@ -105,7 +107,7 @@ impl Held {
 
     /// What a read would take without it.
     pub fn price_without(&self) -> Price {
-        self.resident.cache.fill_cost.price_of(self.saving)
+        self.saving.price()
     }
 
     /// Whether it is read often enough to take steps that no reader has asked for.
@@ -113,13 +115,8 @@ impl Held {
         let Resident { reads, parking, cache, .. } = &*self.resident;
         let fill = || self.price_without().time().max(cache.fill_cost.usual());
         !parking.is_parked()
-            && (reads.is_recent() || self.is_only_decorations())
+            && (reads.is_recent() || cache.is_only_decorations)
             && reads.pays_for(self.steps.get(), self.price_of_one(), fill())
-    }
-
-    /// As a count is. Its steps are trifles that need no lookup, and its keys lead to few other results.
-    fn is_only_decorations(&self) -> bool {
-        self.keys.len() == self.resident.history.latest().value.page.slots.len()
     }
 
     pub fn is_busy(&self) -> bool {
@@ -198,12 +195,23 @@ pub fn distinct<'a>(keys: impl Iterator<Item = &'a KeyHash>) -> impl Iterator<It
     keys.copied().filter(move |hash| last.replace(*hash) != Some(*hash))
 }
 
+impl Index<Slot> for Inventory {
+    type Output = Held;
+
+    fn index(&self, slot: Slot) -> &Held {
+        &self.results[&slot]
+    }
+}
+
+fn held_in(results: &mut BTreeMap<Slot, Box<Held>>, slot: Slot) -> &mut Held {
+    results.get_mut(&slot).expect("only a result that is held is changed")
+}
+
 impl Inventory {
-    pub fn new(residents: Arc<Residents>, routes: Routes, budget: usize) -> Self {
+    pub fn new(residents: Arc<Residents>, routes: Routes) -> Self {
         Self {
             residents,
-            results: Slots::default(),
-            by_hash: Striped::new(budget),
+            results: BTreeMap::new(),
             cohorts: Cohorts::default(),
             routes,
             superseding: VecDeque::new(),
@@ -235,7 +243,7 @@ impl Inventory {
     /// A dead result to be removed, or `Some(None)` if the next one has been removed already.
     pub fn pop_dead(&mut self) -> Option<Option<Slot>> {
         let slot = self.cohorts.pop_dead()?;
-        Some(self.results.get(slot).filter(|held| held.resident.parking.is_dead()).map(|_| slot))
+        Some(self.get(slot).filter(|held| held.resident.parking.is_dead()).map(|_| slot))
     }
 
     /// Whether there are dead results, or versions that nobody needs.
@@ -249,37 +257,38 @@ impl Inventory {
         held.resident.parking.is_in_demand(self.residents.quarter())
     }
 
-    pub fn results(&self) -> &Slots<Held> {
-        &self.results
+    pub fn get(&self, slot: Slot) -> Option<&Held> {
+        self.results.get(&slot).map(|held| &**held)
+    }
+
+    /// The results from a slot on.
+    pub fn from(&self, slot: Slot) -> impl Iterator<Item = (Slot, &Held)> {
+        self.results.range(slot..).map(|(slot, held)| (*slot, &**held))
     }
 
     /// Whether a result is still in the slot that it had.
     pub fn holds(&self, slot: Slot, resident: &Arc<Resident>) -> bool {
-        self.results.get(slot).is_some_and(|held| Arc::ptr_eq(&held.resident, resident))
-    }
-
-    pub fn slot_of(&self, hash: u64) -> Option<Slot> {
-        self.by_hash.get(&hash).copied()
+        self.get(slot).is_some_and(|held| Arc::ptr_eq(&held.resident, resident))
     }
 
     pub fn take_state(&mut self, slot: Slot) -> Option<Resting> {
-        self.results[slot].state.take()
+        held_in(&mut self.results, slot).state.take()
     }
 
     /// For a stale result, whose state is only kept for its size.
     pub fn put_state(&mut self, slot: Slot, state: Resting) {
-        self.results[slot].state = Some(state);
+        held_in(&mut self.results, slot).state = Some(state);
     }
 
     pub fn set_stale(&mut self, slot: Slot, since: Option<Epoch>) {
-        self.results[slot].stale_since = since;
+        held_in(&mut self.results, slot).stale_since = since;
     }
 
     /// Has a result that is exact at `after`, or is behind on that key already, [follow](super::feed::Feed::follow) it.
     pub fn follow(&mut self, slot: Slot, news: &News, hash: KeyHash, after: Epoch) -> bool {
         let has_news = news.has_after(hash, after);
         if has_news {
-            let lag = self.results[slot].lag.get_or_insert_default();
+            let lag = held_in(&mut self.results, slot).lag.get_or_insert_default();
             self.routes.feed.follow(&mut lag.cursors, news, hash, after);
         }
         has_news
@@ -287,14 +296,14 @@ impl Inventory {
 
     /// Weighs again what a result has put off, since a hole in that has been filled. Returns whether it is behind.
     pub fn weigh_again(&mut self, slot: Slot) -> bool {
-        let Some(lag) = &mut self.results[slot].lag else { return false };
+        let Some(lag) = &mut held_in(&mut self.results, slot).lag else { return false };
         lag.cursors.weight = self.routes.feed.read(lag.cursors.iter()).weight();
         true
     }
 
     /// That of the changes which a result has put off. Its crowds' are looked at only when it catches up.
     pub fn standing(&self, slot: Slot) -> Standing {
-        let (held, feed) = (&self.results[slot], &self.routes.feed);
+        let (held, feed) = (&self[slot], &self.routes.feed);
         match feed.has_holes() {
             true => feed.standing(held.pinned(), |source| held.reads_source(source)),
             false => Standing::Known,
@@ -303,7 +312,7 @@ impl Inventory {
 
     /// Leaves a result behind its cursors. It was last exact at `exact_at`, unless it was parked before.
     pub fn park(&mut self, slot: Slot, exact_at: Epoch) {
-        let held = &mut self.results[slot];
+        let held = held_in(&mut self.results, slot);
         let parked_at = &mut held.lag.get_or_insert_default().parked_at;
         *parked_at = Some(parked_at.map_or(exact_at, |before| before.min(exact_at)));
         held.resident.parking.mark();
@@ -312,7 +321,7 @@ impl Inventory {
     /// Moves all of a result's cursors to `end`, and returns whether it was parked. Readers go on taking it for
     /// that until they are told otherwise.
     pub fn catch_up(&mut self, slot: Slot, end: Epoch) -> bool {
-        let held = &mut self.results[slot];
+        let held = held_in(&mut self.results, slot);
         let parking = &held.resident.parking;
         let was_parked = held.parked_at().is_some() || parking.has_signal();
         if was_parked {
@@ -331,7 +340,7 @@ impl Inventory {
 
     /// Notes what a step took. If it was for nothing but so many `rows`, the next will take as much.
     pub fn charge(&mut self, slot: Slot, spent: Price, rows: Option<usize>) {
-        let held = &mut self.results[slot];
+        let held = held_in(&mut self.results, slot);
         // A thread that loses its core in the middle of a step makes it seem far dearer than it is.
         let measured =
             rows.map(|rows| (spent.0 / weight_of(rows)).min(held.price_of_one().0 * 8.0));
@@ -343,15 +352,10 @@ impl Inventory {
 
     /// Routes changes to a candidate. Readers do not see it until it is inserted in the table, which
     /// must wait for the end of `step`.
-    pub fn add(&mut self, candidate: Candidate, reads: u8, step: Step, is_needed: bool) -> Slot {
+    pub fn add(&mut self, candidate: Candidate, reads: u8, step: Step, is_needed: bool) {
         let Candidate { cache, key, state, keys, page, saving, epoch, .. } = candidate;
         let size = size_of_result(&key, &state, keys.len(), &page);
-        let slot = self.results.vacant();
-        let rival = self.by_hash.insert(key.hash, slot);
-        assert!(
-            rival.is_none(),
-            "a result that no hash leads to could never be evicted by its key"
-        );
+        let slot = key.hash;
         let heard = epoch.max(step.start);
         let crowds = distinct(keys.iter()).filter(|hash| self.routes.add(*hash, slot));
         let crowds = crowds.map(|hash| (hash, heard)).collect();
@@ -383,13 +387,13 @@ impl Inventory {
         if !held.crowds.is_empty() {
             held.publish_signals(&self.routes);
         }
-        self.results.insert(held)
+        assert!(self.results.insert(slot, Box::new(held)).is_none(), "its rival has been evicted");
     }
 
     /// Records what a step made of a result, and returns the keys that it did not read before. It follows
     /// those from `heard`, the last epoch that the feed has heard of.
     pub fn update(&mut self, slot: Slot, step: Step, update: Update, heard: Epoch) -> Vec<KeyHash> {
-        let resident = self.results[slot].resident.clone();
+        let resident = self[slot].resident.clone();
         if let Some(page) = update.page {
             self.superseded_bytes += least_size(&resident.history.latest().value.page);
             self.superseding.push_back(resident.history.push(step, Shown::new(page)));
@@ -397,13 +401,13 @@ impl Inventory {
         }
         let mut reroutes = update.reroutes;
         if let Some((keys, saving)) = update.afresh {
-            let held = &mut self.results[slot];
+            let held = held_in(&mut self.results, slot);
             reroutes.extend(held.keys().map(|hash| (*hash, -1)));
             reroutes.extend(keys.iter().map(|hash| (*hash, 1)));
             held.saving = saving;
         }
         let new = self.reroute(slot, reroutes, heard);
-        let held = &mut self.results[slot];
+        let held = held_in(&mut self.results, slot);
         let page = &resident.history.latest().value.page;
         let size = size_of_result(&resident.key, &update.state, held.keys.len(), page);
         self.bytes = self.bytes + size - held.size;
@@ -413,7 +417,8 @@ impl Inventory {
     }
 
     fn reroute(&mut self, slot: Slot, mut reroutes: Reroutes, heard: Epoch) -> Vec<KeyHash> {
-        let (held, mut new, mut crowds_differ) = (&mut self.results[slot], Vec::new(), false);
+        let (held, mut new, mut crowds_differ) =
+            (held_in(&mut self.results, slot), Vec::new(), false);
         // A window that is read again leaves most of its keys and takes them up anew.
         reroutes.sort_unstable();
         for same in reroutes.chunk_by(|a, b| a.0 == b.0) {
@@ -450,10 +455,10 @@ impl Inventory {
     }
 
     pub fn remove(&mut self, slot: Slot) -> Arc<Resident> {
-        let Held { resident, keys, size, lag, .. } = self.results.remove(slot);
+        let Held { resident, keys, size, lag, .. } =
+            *self.results.remove(&slot).expect("it is held");
         lag.into_iter().for_each(|lag| self.routes.feed.release(lag.cursors));
         self.residents.remove(&resident);
-        self.by_hash.remove(&resident.key.hash);
         distinct(keys.iter()).for_each(|hash| _ = self.routes.remove(hash, slot));
         resident.parking.set_evicted();
         self.bytes -= size;

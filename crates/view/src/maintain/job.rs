@@ -12,7 +12,7 @@ use tributary_schema::KeyHash;
 use tributary_value::{Meter, SqlError, SqlResult, SqlState, row};
 
 use super::changes::{Backlog, Since, Upqueries};
-use super::tables::Slot;
+use super::inventory::Slot;
 use crate::dataflow::shared::Subplans;
 use crate::dataflow::{Page, Reroutes};
 use crate::keep::costs::{Price, Saving, timed};

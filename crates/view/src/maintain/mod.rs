@@ -9,7 +9,6 @@ mod arrears;
 pub mod barrier;
 mod changes;
 mod cohorts;
-mod credit;
 mod feed;
 mod gather;
 pub mod inbox;
@@ -24,7 +23,6 @@ mod salvage;
 mod schedule;
 mod stale;
 mod step;
-mod tables;
 mod tidy;
 
 use std::sync::Arc;
@@ -38,24 +36,25 @@ use tributary_host::{Counter, Gauge};
 use tributary_schema::{Cache, CacheId, Catalog};
 
 use self::changes::Name;
-use self::credit::Credit;
 use self::feed::Feed;
-use self::inventory::Inventory;
+use self::inventory::{Inventory, Slot};
 use self::pulls::Pulls;
 use self::rounds::Rounds;
 use self::routes::Routes;
 use self::schedule::Elsewhere;
 use self::step::{Arrival, Arrivals};
-use self::tables::Slot;
 use self::tidy::Chores;
 use crate::cache::{Caches, was_dropped};
 use crate::config::{Config, Thresholds};
 use crate::keep::Keeping;
+use crate::keep::allowance::Allowance;
 use crate::maintain::inbox::{Candidate, Offers};
 use crate::resident::history::Step;
 use crate::resident::resting::Resting;
 use crate::serve::Refiller;
 
+/// For how long steps may hold up writes in a row.
+const MOST_CREDIT: Duration = Duration::from_secs(2);
 /// One step lets in no more results than these.
 const MOST_NEWCOMERS: usize = 1024;
 /// While nothing happens, old versions are dropped this long after the last step.
@@ -94,7 +93,7 @@ pub struct Maintainer {
     offers: Offers,
     schema: Arc<Schema>,
     elsewhere: Elsewhere,
-    credit: Credit,
+    credit: Allowance,
     refiller: Arc<Refiller>,
     chores: Chores,
     rounds: Rounds,
@@ -115,23 +114,19 @@ impl Maintainer {
         refiller: Refiller,
     ) -> Self {
         let (host, cluster) = (&keeping.host, &keeping.cluster);
-        let Thresholds { routes_per_eager, longest_log, .. } = config.thresholds;
+        let Thresholds { routes_per_eager, longest_log, spare_burst, .. } = config.thresholds;
         Self {
             inventory: Inventory::new(
                 keeping.residents.clone(),
-                Routes::new(
-                    routes_per_eager * config.eager_results,
-                    Feed::new(longest_log, config.budget),
-                ),
-                config.budget,
+                Routes::new(routes_per_eager * config.eager_results, Feed::new(longest_log)),
             ),
             offers,
             schema: cluster.schema().clone(),
             elsewhere: Elsewhere::new(host),
-            credit: Credit::default(),
+            credit: Allowance::new(MOST_CREDIT, 1),
             refiller: Arc::new(refiller),
             chores: Chores::default(),
-            rounds: Rounds::default(),
+            rounds: Rounds::new(Allowance::new(spare_burst, host.threads())),
             pulls: Pulls::new(keeping.inbox.is_wanted.clone()),
             random: host.random(),
             evictions: host.metrics().counter("tributary_evictions_total", "Results evicted."),
@@ -241,7 +236,7 @@ impl Maintainer {
         }
         residents.set_done(step.end);
         let new = arrivals.results.iter().filter(|(_, arrival)| arrival.unheard.is_none());
-        for held in new.filter_map(|(slot, _)| self.inventory.results().get(*slot)) {
+        for held in new.filter_map(|(slot, _)| self.inventory.get(*slot)) {
             residents.insert(held.resident.clone());
         }
         let unparked = arrivals.unparked.iter().map(|resident| &resident.parking);
@@ -339,11 +334,11 @@ impl Maintainer {
     }
 
     fn enter(&mut self, candidate: Candidate, step: Step, arrivals: &mut Arrivals) {
-        if let Some(rival) = self.inventory.slot_of(candidate.key.hash) {
-            if !self.inventory.results()[rival].resident.parking.is_dead() {
-                return;
-            }
-            self.evict(rival);
+        let slot = candidate.key.hash;
+        match self.inventory.get(slot) {
+            Some(rival) if rival.resident.parking.is_dead() => self.evict(slot),
+            Some(_) => return,
+            None => {}
         }
         let is_unrolled = self.keeping.host.has_bug(Bug::FillNotRolledForward);
         let epoch = if is_unrolled { step.end } else { candidate.epoch };
@@ -351,7 +346,7 @@ impl Maintainer {
         arrivals.listen_since(epoch, step, candidate.keys.iter());
         // A node that has no time for a cache's circuits builds only those that it needs.
         let is_needed = self.keeping.prefers_pages(&candidate.cache);
-        let slot = self.inventory.add(Candidate { epoch, ..candidate }, reads, step, is_needed);
+        self.inventory.add(Candidate { epoch, ..candidate }, reads, step, is_needed);
         arrivals.results.insert(slot, Arrival { exact_at: epoch, unheard: None });
     }
 
@@ -375,7 +370,9 @@ impl Maintainer {
         };
         for hash in hashes {
             self.keeping.pages.remove(hash);
-            self.inventory.slot_of(hash).into_iter().for_each(|slot| self.evict(slot));
+            if self.inventory.get(hash).is_some() {
+                self.evict(hash);
+            }
         }
     }
 

@@ -8,7 +8,7 @@ use tributary_host::Host;
 
 use super::feed::{Delivery, News};
 use super::gather::Late;
-use super::tables::Slot;
+use super::inventory::Slot;
 
 pub struct Pulls {
     sender: mpsc::UnboundedSender<Delivery>,

@@ -17,10 +17,9 @@ use tributary_sql::{Statement, apply_ddl, bind, parse};
 use tributary_value::{Expr, Value, row};
 
 use super::feed::Feed;
-use super::inventory::Inventory;
+use super::inventory::{Inventory, Slot};
 use super::job::Update;
 use super::routes::Routes;
-use super::tables::Slot;
 use crate::cache::published::{CacheHandle, Published};
 use crate::dataflow::Page;
 use crate::keep::costs::Saving;
@@ -71,10 +70,10 @@ impl Writer {
         let residents = Arc::new(Residents::new(1 << 20, Epoch(2)));
         let inventory = Inventory::new(
             residents.clone(),
-            Routes::new(0, Feed::new(crate::Thresholds::default().longest_log, 0)),
-            1 << 20,
+            Routes::new(0, Feed::new(crate::Thresholds::default().longest_log)),
         );
-        let mut writer = Self { cache, residents, inventory, slot: 0, moves: 0, kills: false };
+        let slot = Key::new(&cache, &ARGS).hash;
+        let mut writer = Self { cache, residents, inventory, slot, moves: 0, kills: false };
         writer.admit(1);
         writer
     }
@@ -106,9 +105,8 @@ impl Writer {
             saving: Saving::of_hop(0),
             flight: None,
         };
-        let slot = self.inventory.add(candidate, 0, Step { start: epoch, end: epoch }, false);
-        self.residents.insert(self.inventory.results()[slot].resident.clone());
-        self.slot = slot;
+        self.inventory.add(candidate, 0, Step { start: epoch, end: epoch }, false);
+        self.residents.insert(self.inventory[self.slot].resident.clone());
     }
 
     fn update(&mut self, slot: Slot, n: u64, end: u64) {
@@ -136,7 +134,7 @@ impl Writer {
             3 => {}
             4 => self.residents.set_done(Epoch(n + 1)),
             _ if is_lost => self.admit(n),
-            _ => self.inventory.results()[slot].resident.parking.unmark(),
+            _ => self.inventory[slot].resident.parking.unmark(),
         }
         self.moves += 1;
     }

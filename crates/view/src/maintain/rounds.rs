@@ -2,29 +2,35 @@
 //!
 //! Changes that were put off may need lookups, and by the next read their shard may be lost. So after any change
 //! the maintainer makes a *round* of its results, and has those that are parked take their changes in the background.
-//! It passes over the caches that it is [thrifty](crate::keep::thrift) with, whose results would be parked again at once.
+//! It passes over those that their readers will [reassemble](Keeping::reassembles).
 //!
 //! Invariant: rounds take a bounded share of the node's time, and leave half of the background's lanes free.
 
 use super::Maintainer;
+use super::inventory::Slot;
 use super::job::AROUND_A_JOB;
 use super::tidy::Pass;
 use crate::keep::Keeping;
+use crate::keep::allowance::Allowance;
 use crate::keep::costs::Price;
 
 /// About what it takes to see that a result is not parked.
 const VISIT: Price = Price(0.25);
 
-#[derive(Default)]
 pub struct Rounds {
     /// Whether a result may have been parked since the last round began.
     pub is_due: bool,
     pass: Pass,
-    /// The hashes of the parked results that the next step is to start on.
-    pub found: Vec<u64>,
+    /// The parked results that the next step is to start on.
+    pub found: Vec<Slot>,
+    spare_time: Allowance,
 }
 
 impl Rounds {
+    pub fn new(spare_time: Allowance) -> Self {
+        Self { is_due: false, pass: Pass::default(), found: Vec::new(), spare_time }
+    }
+
     pub fn are_over(&self) -> bool {
         !self.is_due && !self.pass.is_under_way()
     }
@@ -41,10 +47,10 @@ impl Maintainer {
     }
 
     pub(super) fn may_go_round(&self) -> bool {
-        let Keeping { thrift, residents, host, .. } = &*self.keeping;
+        let Keeping { residents, host, .. } = &*self.keeping;
         self.rounds.pass.is_under_way()
             && self.rounds.found.len() + host.threads() < self.elsewhere.free_lanes()
-            && thrift.has_spare_time(residents.quarter())
+            && !self.rounds.spare_time.left(residents.quarter()).is_zero()
     }
 
     /// Makes up to so many `visits`.
@@ -53,21 +59,21 @@ impl Maintainer {
         for _ in 0..visits {
             let next = self.may_go_round().then(|| self.rounds.pass.advance(&self.inventory));
             let Some(slot) = next.flatten() else { break };
-            let held = &self.inventory.results()[slot];
+            let held = &self.inventory[slot];
             let (resident, is_stale) = (&held.resident, held.stale_since.is_some());
             price.0 += VISIT.0;
             if !resident.parking.is_parked() || is_stale {
                 continue;
             }
-            match held.state.as_ref().filter(|_| !keeping.is_thrifty_with(&resident.cache)) {
+            match held.state.as_ref().filter(|_| !keeping.reassembles(resident)) {
                 Some(state) => {
                     price.0 += held.price_of(state, held.put_off().rows).0 + AROUND_A_JOB.0;
-                    self.rounds.found.push(resident.key.hash);
+                    self.rounds.found.push(slot);
                     keeping.inbox.nudge();
                 }
                 None => self.rounds.is_due = true,
             }
         }
-        keeping.thrift.spend_spare_time(price.time(), keeping.residents.quarter());
+        self.rounds.spare_time.spend(price.time(), keeping.residents.quarter());
     }
 }

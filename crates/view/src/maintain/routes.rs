@@ -13,11 +13,11 @@ use tributary_epoch::Epoch;
 use tributary_schema::KeyHash;
 
 use super::feed::Feed;
-use super::tables::Slot;
+use super::inventory::Slot;
 use crate::resident::parking::Signal;
 
 pub struct Routes {
-    routes: BTreeSet<(KeyHash, u32)>,
+    routes: BTreeSet<(KeyHash, Slot)>,
     /// About this many readers of one key get routes.
     most_routes: usize,
     pub feed: Feed,
@@ -30,7 +30,7 @@ impl Routes {
 
     /// The results that have routes from a key.
     pub fn readers(&self, hash: KeyHash) -> impl Iterator<Item = Slot> {
-        self.routes.range((hash, 0)..=(hash, u32::MAX)).map(|(_, slot)| *slot as Slot)
+        self.routes.range((hash, 0)..=(hash, Slot::MAX)).map(|(_, slot)| *slot)
     }
 
     pub fn is_read(&self, hash: KeyHash) -> bool {
@@ -51,19 +51,19 @@ impl Routes {
     /// Returns whether the result joined a crowd, and so got no route.
     pub fn add(&mut self, hash: KeyHash, slot: Slot) -> bool {
         // Counting a key's routes takes time, so only one newcomer in several does.
-        let counts = (hash.0 as usize ^ slot).is_multiple_of(1 + self.most_routes / 4);
+        let counts = (hash.0 ^ slot).is_multiple_of(1 + self.most_routes as u64 / 4);
         let is_full = || self.readers(hash).take(self.most_routes).count() == self.most_routes;
         let joins = self.has_crowd(hash) || counts && is_full();
         match joins {
             true => self.feed.join_crowd(hash),
-            false => _ = self.routes.insert((hash, slot as u32)),
+            false => _ = self.routes.insert((hash, slot)),
         }
         joins
     }
 
     /// Returns whether the result left a crowd.
     pub fn remove(&mut self, hash: KeyHash, slot: Slot) -> bool {
-        let was_member = !self.routes.remove(&(hash, slot as u32));
+        let was_member = !self.routes.remove(&(hash, slot));
         if was_member {
             self.feed.leave_crowd(hash);
         }
@@ -73,7 +73,7 @@ impl Routes {
     /// Gives a member of a crowd a route instead.
     pub fn single_out(&mut self, hash: KeyHash, slot: Slot) {
         self.remove(hash, slot);
-        self.routes.insert((hash, slot as u32));
+        self.routes.insert((hash, slot));
     }
 }
 

@@ -7,7 +7,6 @@
 //! Invariant: a key is salvaged only if every span that was asked about has answered for it.
 
 use std::cmp::Reverse;
-use std::iter::successors;
 
 use rustc_hash::FxHashSet;
 use tributary_epoch::Span;
@@ -23,10 +22,8 @@ pub type Keys = FxHashSet<KeyHash>;
 
 /// The keys of as many of the results that are being read as fit, the most read first.
 pub fn keys_in_demand(inventory: &Inventory) -> Keys {
-    let results = inventory.results();
-    let slots = successors(results.first_from(0), |slot| results.first_from(slot + 1));
-    let mut read =
-        Vec::from_iter(slots.map(|it| &results[it]).filter(|it| inventory.is_in_demand(it)));
+    let all = inventory.from(0).map(|(_, held)| held);
+    let mut read = Vec::from_iter(all.filter(|it| inventory.is_in_demand(it)));
     // Readers raise the counts meanwhile.
     read.sort_by_cached_key(|held| Reverse(held.resident.reads.count.get()));
     let mut keys = Keys::default();

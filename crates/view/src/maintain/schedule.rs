@@ -2,7 +2,8 @@
 //!
 //! Every write's acknowledgement waits for a step, and readers get the old versions meanwhile. A step always
 //! waits for a few cheap results that are much read. It waits for all others that were read in the last second
-//! too, as far as its [credit](super::credit) goes. The rest are *parked*. A costly one of those that a reader
+//! too, as far as its *credit* goes: every later write waits too, which only a large change now and then is worth.
+//! The rest are *parked*. A costly one of those that a reader
 //! wants is caught up in the background, where it delays only that reader. So are all, when there is [time to spare](super::rounds).
 //!
 //! No step has to wait for a result that its readers can [reassemble](Keeping::reassembles).
@@ -24,14 +25,12 @@ use tributary_value::SqlState;
 
 use super::Maintainer;
 use super::changes::{Backlog, Upqueries, Weight};
-use super::inventory::Held;
+use super::inventory::{Held, Slot};
 use super::job::{AROUND_A_JOB, Job, JobResult, Turns, Update, run_all};
 use super::step::{Arrival, Arrivals, Work, Works};
-use super::tables::Slot;
 use crate::config::Thresholds;
 use crate::keep::Keeping;
 use crate::keep::costs::Price;
-use crate::keep::thrift::IDLE_STEP;
 use crate::resident::Resident;
 use crate::resident::history::Step;
 use crate::resident::resting::{LARGEST_SHARE, Resting};
@@ -39,6 +38,10 @@ use crate::resident::resting::{LARGEST_SHARE, Resting};
 /// What a page usually takes. A step waits for no result that would cost more than all of a thread's
 /// [eager](crate::Config::eager_results) ones should.
 const USUAL_PRICE: Price = Price(20.0);
+/// One step waits no longer on credit, so that its write still shows within a second.
+const LONGEST_HOLD: Duration = Duration::from_millis(600);
+/// A step that changes nothing counts so many times, as when each insert visits every page of a cursor. Writes wait for those.
+const IDLE_STEP: u32 = 16;
 /// What is not done after this long goes on in the background, unless it is in demand.
 const PATIENCE: Duration = Duration::from_millis(20);
 /// So does what waits this long for another node. Among many nodes, one is always doing that.
@@ -173,9 +176,8 @@ impl Maintainer {
             match when {
                 When::Never => self.evict(slot),
                 When::Outrun => {
-                    let hash = self.inventory.results()[slot].resident.key.hash;
                     self.evict(slot);
-                    self.keeping.policy.forget(hash);
+                    self.keeping.policy.forget(slot);
                 }
                 When::Afresh => self.refill_if_wanted(slot, &work, end, upqueries),
                 When::OnceWanted if host.has_bug(Bug::ParkedChangesLost) => {
@@ -191,13 +193,17 @@ impl Maintainer {
         let began = Instant::now();
         let has_held = self.run_awaited(awaited, (end, upqueries), arrivals).await;
         if has_held || !on_credit.is_zero() {
-            self.credit.spend(began.elapsed().max(on_credit), began);
+            self.credit.spend(began.elapsed().max(on_credit), self.keeping.residents.quarter());
         }
+    }
+
+    fn credit_left(&self) -> Duration {
+        self.credit.left(self.keeping.residents.quarter()).min(LONGEST_HOLD)
     }
 
     /// When each result takes its changes, and how long those on credit are expected to hold up the step.
     fn plan(&self, work: &Works, arrivals: &Arrivals) -> (Vec<(Slot, When)>, Duration) {
-        let (threads, results) = (self.keeping.host.threads(), self.inventory.results());
+        let (threads, results) = (self.keeping.host.threads(), &self.inventory);
         let mut plan: Vec<_> =
             work.iter().map(|(slot, it)| (*slot, self.when(*slot, it))).collect();
         let is_owed =
@@ -213,7 +219,7 @@ impl Maintainer {
             std::cmp::Reverse(results[*slot].resident.reads.get(now))
         });
         let (mut eager, mut spent) = (self.config.eager_results * threads, Duration::ZERO);
-        let credit = self.credit.left(Instant::now());
+        let credit = self.credit_left();
         for (slot, when) in open {
             if *when == When::Perhaps && eager > 0 {
                 eager -= 1;
@@ -254,7 +260,7 @@ impl Maintainer {
         arrivals: &mut Arrivals,
         awaited: &mut Awaited,
     ) {
-        let (held, feed) = (&self.inventory.results()[slot], &self.inventory.routes.feed);
+        let (held, feed) = (&self.inventory[slot], &self.inventory.routes.feed);
         let standing = feed.standing(held.cursors(), |source| held.reads_source(source));
         let backlog = feed.read(held.cursors());
         // Its crowds' changes are known only now.
@@ -317,7 +323,7 @@ impl Maintainer {
     }
 
     fn when(&self, slot: Slot, work: &Work) -> When {
-        let held = &self.inventory.results()[slot];
+        let held = &self.inventory[slot];
         if held.resident.parking.is_dead() {
             return When::Never;
         }
@@ -356,7 +362,7 @@ impl Maintainer {
         upqueries: &Arc<Upqueries>,
     ) -> Job {
         let was_parked = self.inventory.catch_up(slot, step.end);
-        let held = &self.inventory.results()[slot];
+        let held = &self.inventory[slot];
         let (resident, is_busy) = (held.resident.clone(), held.is_busy());
         resident.reads.count_step(work.is_wanted.then(|| self.keeping.residents.now()));
         Job {
@@ -379,7 +385,7 @@ impl Maintainer {
     /// Parks a result whose job will take it to `end`, so that later changes are kept for it.
     fn leave_behind(&mut self, slot: Slot, end: Epoch) {
         self.inventory.park(slot, end);
-        let held = &self.inventory.results()[slot];
+        let held = &self.inventory[slot];
         let fills = Duration::from_micros((held.price_without().0 * FILLS_WAITED) as u64);
         held.resident.parking.set_away(Some(fills.min(LONGEST_WAIT)));
     }
@@ -393,7 +399,7 @@ impl Maintainer {
         all: &mut Arrivals,
     ) -> bool {
         let (host, began) = (self.keeping.host.clone(), Instant::now());
-        let (credit, mut has_held, mut has_respite) = (self.credit.left(began), false, false);
+        let (credit, mut has_held, mut has_respite) = (self.credit_left(), false, false);
         let share = jobs.len().div_ceil(host.threads().min(1 + (price.0 / LEAST_SHARE.0) as usize));
         while jobs.len() > share {
             self.elsewhere.run(&host, run_all(jobs.split_off(jobs.len() - share)));
@@ -467,7 +473,7 @@ impl Maintainer {
         let is_idle = update.as_ref().is_ok_and(|it| it.page.is_none());
         let time =
             if is_idle { (price.time() + AROUND_A_JOB.time()) * IDLE_STEP } else { price.time() };
-        self.keeping.thrift.charge(&resident.cache.debt, time, self.keeping.residents.quarter());
+        self.keeping.charge_for_circuits(time);
         if let Err(error) = &update
             && error.state == SqlState::INTERNAL_ERROR
         {
@@ -476,7 +482,7 @@ impl Maintainer {
             self.inconsistencies.increment();
         }
         let update = update.ok();
-        let sizes = update.as_ref().map(|it| self.inventory.results()[slot].size_after(it));
+        let sizes = update.as_ref().map(|it| self.inventory[slot].size_after(it));
         let largest = self.config.budget / LARGEST_SHARE;
         let fits = sizes.is_some_and(|(size, growth)| size <= largest && self.reserve(growth));
         match self.inventory.holds(slot, &resident) {

@@ -9,9 +9,8 @@ use tributary_epoch::Epoch;
 
 use super::Maintainer;
 use super::changes::Changes;
-use super::inventory::Held;
+use super::inventory::{Held, Slot};
 use super::job::Update;
-use super::tables::Slot;
 use crate::resident::history::Step;
 
 impl Maintainer {
@@ -24,14 +23,13 @@ impl Maintainer {
                 && it.state.is_some()
                 && it.keys().all(|key| salvaged.contains(key))
         };
-        let mut next = 0;
-        while let Some(slot) = self.inventory.results().first_from(next) {
-            next = slot + 1;
-            let held = &self.inventory.results()[slot];
-            if lost_sources.iter().any(|it| held.reads_source(*it)) && !is_salvaged(held) {
-                self.inventory.set_stale(slot, Some(step.end));
-                self.inventory.park(slot, step.start);
-            }
+        let is_stale = |held: &Held| {
+            lost_sources.iter().any(|it| held.reads_source(*it)) && !is_salvaged(held)
+        };
+        let stale = self.inventory.from(0).filter(|(_, held)| is_stale(held));
+        for slot in Vec::from_iter(stale.map(|(slot, _)| slot)) {
+            self.inventory.set_stale(slot, Some(step.end));
+            self.inventory.park(slot, step.start);
         }
     }
 
@@ -42,7 +40,7 @@ impl Maintainer {
         end: Epoch,
         update: Update,
     ) -> Option<Update> {
-        match self.inventory.results()[slot].stale_since {
+        match self.inventory[slot].stale_since {
             Some(since) if since > end || update.afresh.is_none() => {
                 self.inventory.put_state(slot, update.state);
                 return None;

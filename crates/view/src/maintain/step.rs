@@ -21,10 +21,9 @@ use super::arrears::Behind;
 use super::changes::{Changes, Upqueries};
 use super::feed::{News, Run, Standing};
 use super::gather::{Interest, Late, gather};
-use super::inventory::{Held, Inventory, distinct};
+use super::inventory::{Held, Inventory, Slot, distinct};
 use super::routes::raise;
 use super::salvage::{Keys, keys_in_demand};
-use super::tables::Slot;
 use crate::resident::Resident;
 use crate::resident::history::Step;
 use crate::resident::parking::Signal;
@@ -136,7 +135,7 @@ impl Maintainer {
             [&mut changes, &mut arrears].into_iter().for_each(|it| repeat_rises(it, catalog));
         }
         for slot in behind.slots {
-            let held = &self.inventory.results()[slot];
+            let held = &self.inventory[slot];
             if arrears.lost_sources.iter().any(|source| held.reads_source(*source)) {
                 self.evict(slot);
             }
@@ -147,14 +146,14 @@ impl Maintainer {
             self.make_stale(&changes, step);
         }
         self.take_deliveries(step, &mut work);
-        let is_behind = |slot: &Slot| self.inventory.results()[*slot].put_off().changes > 0;
+        let is_behind = |slot: &Slot| self.inventory[*slot].put_off().changes > 0;
         self.rounds.is_due |= !signals.is_empty() || work.keys().any(is_behind);
-        for slot in self.rounds.found.drain(..).filter_map(|hash| self.inventory.slot_of(hash)) {
+        for slot in self.rounds.found.drain(..).filter(|it| self.inventory.get(*it).is_some()) {
             work_of(&mut work, slot, step.start).has_turn = true;
         }
         work.retain(|slot, work| self.may_go_on(*slot, work, self.inventory.standing(*slot)));
         self.reserve_for_step(work.len());
-        work.retain(|slot, _| self.inventory.results().get(*slot).is_some());
+        work.retain(|slot, _| self.inventory.get(*slot).is_some());
         self.schedule(work, step.end, &Arc::new(Upqueries::new(shards, step.end)), arrivals).await;
         raise(signals);
     }
@@ -184,8 +183,8 @@ impl Maintainer {
     /// Gives a part in the step to those members of crowds that are in demand, and that it would park.
     fn visit_members(&self, step: Step, news: &News, works: &mut Works) {
         let members = self.keeping.residents.members_in_demand();
-        for slot in members.into_iter().filter_map(|hash| self.inventory.slot_of(hash)) {
-            let held = &self.inventory.results()[slot];
+        for (slot, held) in members.into_iter().filter_map(|it| Some((it, self.inventory.get(it)?)))
+        {
             if self.is_owed_a_step(held) && held.crowds().any(|it| news.has_after(it, step.start)) {
                 work_of(works, slot, step.start).has_crowd_news = true;
             }
@@ -196,7 +195,7 @@ impl Maintainer {
     fn follow(&mut self, step: Step, [news, arrears]: [&News; 2], arrivals: &Arrivals) -> Works {
         let (inventory, mut works, mut found) = (&mut self.inventory, Works::new(), Vec::new());
         for (slot, arrival @ Arrival { exact_at, .. }) in &arrivals.results {
-            let Some(held) = inventory.results().get(*slot) else { continue };
+            let Some(held) = inventory.get(*slot) else { continue };
             work_of(&mut works, *slot, *exact_at);
             let missed = arrival.unheard(held).take_while(|_| *exact_at < step.start);
             found.extend(
@@ -215,7 +214,7 @@ impl Maintainer {
                 }
             }
         }
-        for slot in arrivals.wanted.iter().filter_map(|hash| inventory.slot_of(*hash)) {
+        for slot in arrivals.wanted.iter().copied().filter(|it| inventory.get(*it).is_some()) {
             work_of(&mut works, slot, step.start).is_wanted = true;
         }
         works
@@ -232,7 +231,7 @@ impl Maintainer {
             waiting.append(&mut self.pulls.awaited_by);
         }
         for slot in waiting {
-            let Some(held) = inventory.results().get(slot) else { continue };
+            let Some(held) = inventory.get(slot) else { continue };
             let is_wanted = held.resident.parking.is_wanted();
             if inventory.weigh_again(slot) || is_wanted {
                 work_of(works, slot, step.start).is_wanted |= is_wanted;

@@ -9,12 +9,11 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::Maintainer;
-use super::inventory::{Held, Inventory};
-use super::tables::Slot;
+use super::inventory::{Held, Inventory, Slot};
 use crate::keep::Keeping;
 use crate::resident::parking::Quarter;
 
-/// Victims are the worst of this many results, drawn at random.
+/// Victims are the worst of this many results, from a random hash on.
 const SAMPLE: usize = 12;
 /// More samples are drawn while the victim would itself be let in.
 const MOST_SAMPLES: usize = 4;
@@ -80,9 +79,9 @@ impl Pass {
     }
 
     pub fn advance(&mut self, inventory: &Inventory) -> Option<Slot> {
-        let slot = inventory.results().first_from(self.next?);
+        let slot = inventory.from(self.next?).next().map(|(slot, _)| slot);
         self.next = match slot {
-            Some(slot) => Some(slot + 1),
+            Some(slot) => slot.checked_add(1),
             None => std::mem::take(&mut self.is_due_again).then_some(0),
         };
         slot
@@ -99,7 +98,7 @@ impl Maintainer {
     /// Whether [`Self::tidy`] has more to do at once.
     pub(super) fn has_chores(&self) -> bool {
         let Chores { halving, halving_sketch, over_budget, .. } = &self.chores;
-        halving.next.or(*halving_sketch).is_some()
+        (halving.next.is_some() || halving_sketch.is_some())
             || over_budget.is_some()
             || self.keeping.pages.is_overfull()
             || self.inventory.has_leftovers()
@@ -139,8 +138,8 @@ impl Maintainer {
 
     /// The score of their next victim, if they want more room and the node is busy.
     fn least_of_pages(&mut self) -> Option<f32> {
-        let Keeping { residents, pages, thrift, .. } = &*self.keeping;
-        let is_wanted = pages.is_full() && thrift.applies_to_any(residents.quarter());
+        let Keeping { residents, pages, .. } = &*self.keeping;
+        let is_wanted = pages.is_full() && self.keeping.is_busy();
         is_wanted.then(|| pages.least_score(residents.now(), || draw(&mut self.random)))?
     }
 
@@ -161,7 +160,7 @@ impl Maintainer {
 
     /// Returns how many small results could have been freed instead.
     fn free(&mut self, slot: Slot) -> usize {
-        let size = self.inventory.results()[slot].size();
+        let size = self.inventory[slot].size();
         self.evict(slot);
         1 + size / BYTES_TO_A_FREEING
     }
@@ -179,8 +178,7 @@ impl Maintainer {
             .halving_sketch
             .and_then(|from| policy.halve(from, slice * COUNTERS_TO_A_FREEING));
         let slots = std::iter::from_fn(|| chores.halving.advance(&self.inventory));
-        for held in slots.take(slice * VISITS_TO_A_FREEING).map(|it| &self.inventory.results()[it])
-        {
+        for held in slots.take(slice * VISITS_TO_A_FREEING).map(|it| &self.inventory[it]) {
             held.steps.halve();
             held.resident.reads.count.halve();
         }
@@ -319,12 +317,9 @@ impl Maintainer {
     }
 
     fn sample_worst(&mut self) -> Option<(Slot, f32)> {
-        let results = self.inventory.results();
-        let (first, last) = (results.first_from(0)?, results.last()?);
-        let mut random = self.random.rotate_left(32) ^ draw(&mut self.random);
-        let draw = |_| first + draw(&mut random) as usize % (last - first + 1);
-        let drawn = (0..SAMPLE * 8).map(draw).chain([first]);
-        let scored = drawn.filter_map(|slot| Some((slot, self.score(results.get(slot)?))));
+        let first = draw(&mut self.random) << 33;
+        let drawn = self.inventory.from(first).chain(self.inventory.from(0));
+        let scored = drawn.map(|(slot, held)| (slot, self.score(held)));
         scored.take(SAMPLE).min_by(|a, b| a.1.total_cmp(&b.1))
     }
 }

@@ -166,11 +166,12 @@ impl Residents {
         }
     }
 
-    /// Notes a read that did not hit. It counts as a miss if its result was parked, and not in demand.
+    /// Notes a read that did not hit. It counts as a miss if its result was parked, and not in demand, and
+    /// has rows that may take lookups to catch up.
     pub fn was_left_behind(&self, resident: &Resident) -> bool {
         let was_cold = !resident.parking.is_in_demand(self.quarter());
         self.note_read(resident);
-        was_cold && resident.parking.is_parked()
+        was_cold && resident.parking.is_parked() && !resident.cache.is_only_decorations
     }
 
     pub fn list_if_member(&self, Resident { parking, key, .. }: &Resident) {

@@ -2,7 +2,7 @@
 //!
 //! If a key's sources are all at hand, in this node's mirrors and replicas, its program takes less than asking its owner
 //! would, or sharing the fill. So it is written straight into the reply, which may be kept as a page. If a few source keys
-//! are elsewhere, a [busy](crate::keep::thrift) node fetches those in one call, and runs the program again.
+//! are elsewhere, a [busy](crate::keep) node fetches those in one call, and runs the program again.
 //!
 //! Whatever cannot be done so takes the general way, which also reports any error of the query's. So does each read that is to
 //! give its key a circuit, unless the node is busy.
@@ -138,21 +138,20 @@ impl Direct {
         let served = Served { epoch: read.epoch, since: doubted.since, rows };
         pages.mend(read.key.hash, doubted, &out[start..]);
         self.patches.increment();
+        read.request.cache.upkeep.record_change(false);
         Some(served)
     }
 
     /// Appends the result of a key that nothing [kept](Self::read_kept) could answer for, if that takes no wait.
     pub fn read(&self, read: Read, has: Has, out: &mut BytesMut) -> Option<Answer> {
-        let (Keeping { host, residents, thrift, policy, .. }, cache) =
-            (&*self.keeping, read.request.cache);
+        let (Keeping { host, residents, policy, .. }, cache) = (&*self.keeping, read.request.cache);
         let cost = &cache.fill_cost;
-        let is_thrifty =
-            thrift.charge(&cache.debt, cost.of_keeping() + host.hidden_work(), residents.quarter());
+        let is_busy = self.keeping.charge_for_circuits(cost.of_keeping() + host.hidden_work());
         let resident = residents.find(read.key);
         let suits = match &resident {
             Some(resident) => has == Has::Page || self.keeping.reassembles(resident),
             None if has == Has::Page => true,
-            None if is_thrifty => !self.must_wait(cache),
+            None if is_busy => !self.must_wait(cache),
             None => !policy.is_due(cache, read.key.hash) && !self.must_wait(cache),
         };
         if !suits || !cost.may_be_direct() {
@@ -165,7 +164,7 @@ impl Direct {
         let (outcome, took) = self.run(read, has, &Fetched::default(), out);
         self.charge(cache, took);
         match (&outcome, &resident) {
-            (Err(Failure::Lacks), None) if is_thrifty => {}
+            (Err(Failure::Lacks), None) if is_busy => {}
             (Err(_), Some(resident)) => resident.set_needed(),
             (Err(_), None) => cost.record_way(false),
             (Ok(_), _) => {}
@@ -174,11 +173,11 @@ impl Direct {
         Some(Answer { served: outcome.ok()?, was_resident, way: Way::Filled })
     }
 
-    /// Whether a read that missed should [try again](Self::read_patiently). The keys of a quiet cache may be resident at
-    /// their owners, so its reads must not wait among the misses before asking there.
+    /// Whether a read that missed should [try again](Self::read_patiently). On a quiet node its key may be resident at
+    /// its owner, so it must not wait among the misses before asking there.
     pub fn is_worth_waiting(&self, cache: &Published, key: &Key) -> bool {
         cache.fill_cost.may_be_direct()
-            && (self.keeping.is_thrifty_with(cache) || self.keeping.pages.has_hash(key.hash))
+            && (self.keeping.is_busy() || self.keeping.pages.has_hash(key.hash))
             && !self.keeping.residents.contains(key)
     }
 
@@ -293,11 +292,13 @@ impl Direct {
         let (Keeping { pages, policy, residents, inbox, .. }, cache) =
             (&*self.keeping, request.cache);
         let (runs, reply_bytes) = (policy.record(key.hash), made.reply.len());
+        if has == Has::Page {
+            cache.upkeep.record_change(true);
+        }
         let is_cheap = cache.upkeep.exceeds(price);
         // Many keys, such as cursors, are never read again.
-        let is_hopeful = has == Has::Page
-            || runs >= 2
-            || pages.is_roomy() && self.keeping.is_thrifty_with(cache);
+        let is_hopeful =
+            has == Has::Page || runs >= 2 || pages.is_roomy() && self.keeping.is_busy();
         let is_kept = is_hopeful && self.keeping.has_sources_of(cache) && {
             self.keeping.stamp_frames(made.served.epoch);
             let reads = (has == Has::Nothing).then_some(runs);

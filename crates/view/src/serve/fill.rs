@@ -228,9 +228,8 @@ impl Evaluator {
         if let Some(list) = plan.list.and_then(|at| args[at].as_array()) {
             cache.fill_cost.record_parts(list.len(), lookups, bytes);
         }
-        let work = Saving::of_fill(lookups, bytes);
-        let work = self.keeping.policy.saving_of_fill(&cache.fill_cost, work, took);
-        let cost = cache.fill_cost.record(work, *upqueries.calls.lock());
+        let cost =
+            cache.fill_cost.record(Saving::of_fill(lookups, bytes), took, *upqueries.calls.lock());
         let way = if upqueries.has_waited.load(Relaxed) { Way::Fetched } else { Way::Filled };
         // A circuit does not say which source each of its keys is of.
         let in_any = |hash: KeyHash| cache.definition.sources.iter().map(move |it| (*it, hash));

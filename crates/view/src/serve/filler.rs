@@ -303,11 +303,11 @@ impl Filler {
             _ if !cache.oversized.may_keep(key) => true,
             _ if standing.is_cheap_part && policy.record(key.hash) < POPULAR => true,
             // Its direct fill has failed, but the next is unlikely to.
-            _ if cache.fill_cost.is_always_at_hand() && self.keeping.is_thrifty_with(cache) => {
+            _ if cache.fill_cost.is_always_at_hand() && self.keeping.is_busy() => {
                 policy.estimate(key.hash) < POPULAR
             }
             // Many keys, such as cursors, are never read again.
-            _ if self.keeping.is_thrifty_with(cache) && policy.estimate(key.hash) < 2 => true,
+            _ if self.keeping.is_busy() && policy.estimate(key.hash) < 2 => true,
             _ => !policy.may_admit(cache, key.hash),
         };
         (!is_passing).then(|| self.turns.join(key))

@@ -51,6 +51,8 @@ struct Ask {
     /// The caller has no replica of the shard where the fill starts. Otherwise it could fill the key as
     /// cheaply as the owner, and asks so that the key may be kept.
     lacks_start: bool,
+    /// The caller cannot fill the key, so it asks any node that has it, and waits longer for more.
+    is_last_resort: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -67,22 +69,6 @@ impl Message for Ask {
 }
 
 impl tributary_host::Request for Ask {
-    type Response = Response;
-}
-
-/// An [`Ask`] of any node that has the key, by one that cannot fill it.
-#[derive(Serialize, Deserialize)]
-struct AskHolder {
-    ask: Ask,
-    has_ranks: bool,
-}
-
-impl Message for AskHolder {
-    const NAME: &'static str = "view.read_held";
-    const LANE: Lane = Lane::Reads;
-}
-
-impl tributary_host::Request for AskHolder {
     type Response = Response;
 }
 
@@ -167,8 +153,8 @@ impl Forwarder {
         epoch: Epoch,
         out: &mut BytesMut,
     ) -> Option<Answer> {
-        let (ask, has_ranks) = (self.question(request, key, epoch), request.formats.has_ranks);
-        let call = self.keeping.host.call(holder, AskHolder { ask, has_ranks }, LONGEST_FILL);
+        let ask = Ask { is_last_resort: true, ..self.question(request, key, epoch) };
+        let call = self.keeping.host.call(holder, ask, LONGEST_FILL);
         let Reply { served, was_resident, rows, .. } = call.await.ok()??.ok()?;
         out.extend_from_slice(&rows);
         Some(Answer { served, was_resident, way: Way::Forwarded })
@@ -244,7 +230,7 @@ impl Forwarder {
         };
         let (cluster, home) = (&self.keeping.cluster, Home::of(request.cache, request.args, key));
         let lacks_start = home.starts_elsewhere(&cluster.membership(), cluster.node_id());
-        Ask { cache, args: key.args.to_vec(), formats, at, lacks_start }
+        Ask { cache, args: key.args.to_vec(), formats, at, lacks_start, is_last_resort: false }
     }
 
     async fn call(&self, owner: &Address, request: &Request<'_>, key: &Key, epoch: Epoch) -> Heard {
@@ -281,23 +267,16 @@ pub(super) struct Owner {
 
 impl Owner {
     pub fn start(self) {
-        let (host, owner) = (self.keeping.host.clone(), Arc::new(self));
-        let holder = owner.clone();
-        host.on_request(move |_, ask: Ask, responder| {
-            owner.answer(ask, (PATIENCE, MOST_BYTES), responder)
-        });
-        host.on_request(move |_, AskHolder { mut ask, has_ranks }, responder| {
-            ask.formats.has_ranks = has_ranks;
-            holder.answer(ask, (LONGEST_FILL, MOST_HELD_BYTES), responder)
-        });
+        let host = self.keeping.host.clone();
+        host.on_request(move |_, ask, responder| self.answer(ask, responder));
     }
 
-    fn answer(
-        &self,
-        ask: Ask,
-        (patience, most_bytes): (Duration, usize),
-        responder: Responder<impl tributary_host::Request<Response = Response>>,
-    ) {
+    fn answer(&self, ask: Ask, responder: Responder<Ask>) {
+        let (patience, most_bytes) = if ask.is_last_resort {
+            (LONGEST_FILL, MOST_HELD_BYTES)
+        } else {
+            (PATIENCE, MOST_BYTES)
+        };
         let reply = move |answer, rows| reply(answer, rows, most_bytes);
         let cache = self.caches.handle_of(ask.cache).zip(row::decode(&ask.args).ok());
         let Some((cache, args)) = cache.and_then(|(cache, args)| {

@@ -4,7 +4,7 @@
 //! than asking an owner or keeping a result. So those that are not resident here are filled here, and each
 //! is kept only once it is popular. Costly parts are read like any other key.
 //! A list of cheap parts that keeps coming back, as the children
-//! of a popular page do, is also kept whole, and is then one hit. A [thrifty](crate::keep::thrift) node fills
+//! of a popular page do, is also kept whole, and is then one hit. A [busy](crate::keep) node fills
 //! such a list directly, as one key.
 //!
 //! If the query has an order, each part's rows come with their ranks, and are merged by those.
@@ -107,12 +107,7 @@ impl List<'_> {
         }
         let is_here = |args: Row| keeping.residents.contains(&Key::new(request.cache, &args));
         if !misses.takes_lists_whole(request.cache) {
-            let cache = request.cache;
-            keeping.thrift.charge(
-                &cache.debt,
-                cache.fill_cost.of_keeping(),
-                keeping.residents.quarter(),
-            );
+            keeping.charge_for_circuits(request.cache.fill_cost.of_keeping());
         } else if self.way == Way::Cheapest
             && misses.direct.is_worth_waiting(request.cache, &whole)
             && !self.parts().all(is_here)

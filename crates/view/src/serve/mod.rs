@@ -79,7 +79,7 @@ impl Misses {
     }
 
     fn takes_lists_whole(&self, cache: &Published) -> bool {
-        self.keeping.is_thrifty_with(cache) && !cache.fill_cost.has_costly_parts()
+        self.keeping.is_busy() && !cache.fill_cost.has_costly_parts()
     }
 
     pub async fn read(&self, request: &Request<'_>, out: &mut BytesMut) -> SqlResult<Answer> {

@@ -25,7 +25,7 @@ const MOST_USES: u8 = 3;
 
 /// Keeps one key that was fetched from another node here and current, so that it can be read while its shard cannot.
 ///
-/// Its holder pays for the memory. A gap in the frames, or a write to very many keys of its source, still ends it.
+/// Its holder pays for the memory. A gap in the frames, or a write to very many keys of its source, ends it until it has been renewed.
 #[derive(Clone)]
 pub struct Hold(Arc<Held>);
 

@@ -6,7 +6,8 @@
 //!
 //! A change that has to be pulled only *ends* an [excerpt](super::excerpt), and so do many that nobody has read it
 //! between. A lookup then rolls it forward if that was a moment ago, which spares a hot key's shard, and otherwise
-//! fetches it again. One that is [held](Hold) is *renewed* so without waiting for a reader.
+//! fetches it again. One that is [held](Hold) is *renewed* so without waiting for a reader, and after a write to
+//! very many keys of its source too.
 //!
 //! Invariant: before `heard` passes a frame, each excerpt has taken it or ended, or its source is in doubt.
 
@@ -14,6 +15,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::time::Duration;
 
 use hashbrown::HashTable;
 use parking_lot::{Mutex, RwLock};
@@ -43,6 +45,8 @@ const LARGEST_HELD: usize = 1 << 20;
 const LONGEST_ROSTER: usize = 4096;
 /// A new excerpt that has missed more changes than these is not brought up to date.
 const MOST_MISSED: usize = 16;
+/// A source's held excerpts are renewed once it has not been put in doubt for this long, since a load would end them again.
+const CALM: Duration = Duration::from_millis(250);
 /// Eviction looks at so many places of one stripe before it goes on to the next.
 const EVICTION_STEP: usize = 8;
 
@@ -120,6 +124,7 @@ pub struct Excerpts {
     changed: Mutex<VecDeque<(Epoch, SourceId, KeyHash)>>,
     to_renew: Mutex<Vec<(SourceId, KeyRange)>>,
     has_renewals: Notify,
+    has_doubts: Notify,
     bytes: AtomicUsize,
     held_bytes: Arc<AtomicUsize>,
     /// The most bytes of one stretch that nobody holds.
@@ -141,7 +146,7 @@ pub struct Recalled {
 impl Excerpts {
     pub fn new(largest: usize) -> Self {
         let stripes = (0..STRIPES).map(|_| Mutex::default()).collect();
-        let (doubts, heard, changed, to_renew, has_renewals) = Default::default();
+        let (doubts, heard, changed, to_renew, has_renewals, has_doubts) = Default::default();
         let (bytes, held_bytes, steps, are_wanted) = Default::default();
         Self {
             stripes,
@@ -150,6 +155,7 @@ impl Excerpts {
             changed,
             to_renew,
             has_renewals,
+            has_doubts,
             bytes,
             held_bytes,
             largest,
@@ -366,7 +372,10 @@ impl Excerpts {
                 Some(roster) => {
                     roster.hashes().iter().for_each(|it| hear_key(sweep.source, *it, doubt))
                 }
-                None => _ = self.doubts.write().insert(sweep.source, frame.epoch),
+                None => {
+                    self.doubts.write().insert(sweep.source, frame.epoch);
+                    self.has_doubts.notify_one();
+                }
             }
         }
         for column in frame.digest.columns() {
@@ -442,6 +451,27 @@ fn exact<'a>(
     (label == epoch || is_untouched()).then_some(stretch)
 }
 
+/// Has the held excerpts renewed that were ended all at once, with their source.
+pub(super) async fn outlast_doubts(mirrors: Arc<Mirrors>) {
+    let excerpts = &mirrors.excerpts;
+    loop {
+        excerpts.has_doubts.notified().await;
+        while tokio::time::timeout(CALM, excerpts.has_doubts.notified()).await.is_ok() {}
+        let doubts = excerpts.doubts.read().clone();
+        let has_ended =
+            |it: &Excerpt| doubts.get(&it.source).is_some_and(|doubt| *doubt > it.since());
+        for stripe in &excerpts.stripes {
+            stripe
+                .lock()
+                .table
+                .iter()
+                .filter(|it| it.is_held() && has_ended(it))
+                .for_each(|it| excerpts.renew(it));
+            tokio::task::yield_now().await;
+        }
+    }
+}
+
 /// Follows the frames, from the first excerpt on. A node that has every shard may never have one.
 pub(super) async fn hear_frames(fetcher: Arc<Fetcher>, mirrors: Arc<Mirrors>) {
     let (Fetcher { host, cluster, .. }, excerpts) = (&*fetcher, &mirrors.excerpts);
@@ -456,6 +486,7 @@ pub(super) async fn hear_frames(fetcher: Arc<Fetcher>, mirrors: Arc<Mirrors>) {
             Err(_) => {
                 let newest = cluster.newest();
                 excerpts.doubts.write().values_mut().for_each(|doubt| *doubt = newest);
+                excerpts.has_doubts.notify_one();
                 newest
             }
         };

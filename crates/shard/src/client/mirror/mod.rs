@@ -142,6 +142,7 @@ impl Mirrors {
         seed::answer_seeders(&fetcher.host, mirrors.clone());
         survey::start_surveys(fetcher.clone(), mirrors.clone());
         fetcher.host.spawn(excerpts::hear_frames(fetcher.clone(), mirrors.clone()));
+        fetcher.host.spawn(excerpts::outlast_doubts(mirrors.clone()));
         mirrors
     }
 

@@ -138,7 +138,7 @@ fn every_reader_gets_each_change_once_or_is_told_why_not() {
     for seed in 0..300 {
         let (readers, pulls, all, lost) = Default::default();
         let mut world =
-            World { feed: Feed::new(LONGEST, 0), now: Epoch(0), readers, pulls, all, lost };
+            World { feed: Feed::new(LONGEST), now: Epoch(0), readers, pulls, all, lost };
         let dice = &mut StdRng::seed_from_u64(seed);
         for _ in 0..300 {
             match dice.random_range(0..10) {
@@ -162,7 +162,7 @@ fn every_reader_gets_each_change_once_or_is_told_why_not() {
 
 #[test]
 fn what_newcomers_have_missed_costs_no_other_reader() {
-    let (mut feed, hash) = (Feed::new(LONGEST, 0), KeyHash(7));
+    let (mut feed, hash) = (Feed::new(LONGEST), KeyHash(7));
     let (mut parked, mut newcomer, mut known) = <(Cursors, Cursors, Changes)>::default();
     changed(&mut known, hash, Epoch(5));
     let lost = Changes { lost_keys: [(SOURCE, hash)].into_iter().collect(), ..Changes::default() };
@@ -180,7 +180,7 @@ fn what_newcomers_have_missed_costs_no_other_reader() {
 
 #[test]
 fn a_change_is_held_once_however_many_are_behind_it() {
-    let (mut feed, hash, mut changes) = (Feed::new(LONGEST, 0), KeyHash(7), Changes::default());
+    let (mut feed, hash, mut changes) = (Feed::new(LONGEST), KeyHash(7), Changes::default());
     changes.add(
         hash,
         Epoch(1),
