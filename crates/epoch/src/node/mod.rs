@@ -58,6 +58,8 @@ struct Core {
     alarm: Instant,
     /// At the root: the time of the next release.
     release: Option<Instant>,
+    /// At the root: something has happened that may let an epoch settle. Finding out visits every node.
+    may_settle: bool,
 }
 
 impl Core {
@@ -148,6 +150,7 @@ impl Node {
             lines: BTreeMap::new(),
             alarm: now,
             release: None,
+            may_settle: false,
         };
         let node = Arc::new(Node {
             host: host.clone(),
@@ -208,7 +211,7 @@ impl Node {
         host.on_message(move |from, down| this.on_down(from, down));
         let this = node.clone();
         host.on_message(move |from, up: Up| {
-            this.act(|core, now| core.relay.receive(from, up, now))
+            this.pass(|core, now| core.relay.receive(from, up, now))
         });
         host.spawn_control(node.clone().tick());
         host.spawn(node.clone().sample_lateness());
@@ -221,6 +224,14 @@ impl Node {
 
     /// Does something to the core, and then carries out what the relay asks.
     fn act<T>(&self, action: impl FnOnce(&mut Core, Instant) -> T) -> T {
+        self.pass(|core, now| {
+            core.may_settle = true;
+            action(core, now)
+        })
+    }
+
+    /// The same for a child's message. Most bring only reports, or a *done* that is not the last.
+    fn pass<T>(&self, action: impl FnOnce(&mut Core, Instant) -> T) -> T {
         let core = &mut *self.core.lock();
         let now = Instant::now();
         let news = core.holders.as_ref().map(Holders::news);
@@ -228,9 +239,9 @@ impl Node {
         while self.flush(core, now) {
             self.tend_lines(core, true, now);
         }
-        if core.relay.is_leading() {
+        if core.relay.is_leading() && std::mem::take(&mut core.may_settle) {
             self.settle(core, news, now);
-        } else if self.term_as_root().is_some() {
+        } else if !core.relay.is_leading() && self.term_as_root().is_some() {
             self.timetable.lock().set_voters(None);
         }
         if let Some(children) = core.relay.take_new_children() {
@@ -254,7 +265,7 @@ impl Node {
     }
 
     /// Returns whether there is a new path to the sequencer.
-    fn flush(&self, Core { relay, holders, .. }: &mut Core, now: Instant) -> bool {
+    fn flush(&self, Core { relay, holders, may_settle, .. }: &mut Core, now: Instant) -> bool {
         self.raise_floor(relay.settled());
         if relay.shown().0 > self.shown.load(Ordering::Relaxed) {
             self.shown.store(relay.shown().0, Ordering::Release);
@@ -262,6 +273,7 @@ impl Node {
         self.host.set_tick(relay.cluster_tick());
         let mut rerouted = false;
         for output in relay.outputs() {
+            *may_settle |= matches!(output, Output::Account(_) | Output::Seconded(_));
             match output {
                 Output::Up(to, up) => self.host.send(&to, up),
                 Output::Down(to, down) => self.host.broadcast(&to, &down),

@@ -90,7 +90,7 @@ pub(crate) enum Up {
 }
 
 /// How far a subtree is, and of whom that holds. It stays true, however late it arrives.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Account {
     pub done: Epoch,
     /// The nodes whose reads show that epoch.

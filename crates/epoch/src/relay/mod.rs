@@ -96,6 +96,8 @@ struct Told {
     done: Epoch,
     /// How many nodes that covered.
     covered: u32,
+    /// At the root, whose look at an account visits every node.
+    account: Account,
     schema: Option<Epoch>,
     /// What the next message has to say at once.
     has_seconded: bool,
@@ -754,7 +756,11 @@ impl Relay {
                 self.pulse.queueing = attendance.strain.queueing();
                 self.outputs.push(Output::Attendance(attendance));
             }
-            return self.outputs.push(Output::Account(account));
+            if heartbeat || account != self.told.account {
+                self.told.account.clone_from(&account);
+                self.outputs.push(Output::Account(account));
+            }
+            return;
         }
         let through = self.told.through.take();
         let is_due = std::mem::take(&mut self.told.has_seconded)

@@ -25,7 +25,7 @@ const INTERVAL: Duration = Duration::from_millis(500);
 /// For how long a reading counts, and a sign of trouble.
 const LIFE: Duration = Duration::from_secs(2);
 
-/// With how long the node would have promises be.
+/// With the node's [wish](super::timetable::Timetable::hear).
 #[derive(Serialize, Deserialize)]
 struct ReadClock(Option<Duration>);
 

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep_until};
 use tributary_host::{Address, Bug};
 
 use super::clock::Stamp;
-use super::{GAP, LONGEST_PROMISE, Word, words};
+use super::{LONGEST_PROMISE, Word, words};
 use crate::lease::register::Promise;
 use crate::node::Node;
 
@@ -20,7 +20,7 @@ pub(crate) fn start(node: &Arc<Node>) {
     let help = "How long this node's promises are, which is about what they add to a write. NaN unless it leads the sequencer.";
     node.host.metrics().gauge_fn("tributary_promise_seconds", help, move || {
         let root = this.upgrade().filter(|node| node.term_as_root().is_some());
-        root.map_or(f64::NAN, |node| node.timetable.lock().length().as_secs_f64())
+        root.map_or(f64::NAN, |node| node.timetable.lock().length(&node.host).as_secs_f64())
     });
     node.host.spawn_punctual(keep_promising(node.clone()));
 }
@@ -34,8 +34,8 @@ async fn keep_promising(node: Arc<Node>) {
             node.promises_wanted.notified().await;
             continue;
         };
+        due = (due + word.gap).max(Instant::now() + word.gap / 2);
         node.host.spawn_punctual(announce(node.clone(), promise, word));
-        due = (due + GAP).max(Instant::now() + GAP / 2);
         sleep_until(due).await;
     }
 }

@@ -27,15 +27,20 @@ pub(crate) mod words;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tributary_host::{Lane, Message};
+use tributary_host::{Lane, Message, Tick};
 
 use self::clock::Stamp;
 use crate::{Epoch, NodeId};
 
-/// From one word to the next.
-const GAP: Duration = Duration::from_millis(5);
 /// Each write waits about as long as a promise lasts. Where words need longer, this still serves the quicker ones.
 pub(crate) const LONGEST_PROMISE: Duration = Duration::from_millis(50);
+
+/// From one word to the next. A write waits half of that, and each word is a message to every node, like an epoch. So
+/// where those are worth spacing out, words are too.
+fn gap(tick: Option<Tick>) -> Duration {
+    let half = tick.map_or(Duration::ZERO, |tick| tick.period / 2);
+    half.clamp(Duration::from_millis(5), LONGEST_PROMISE / 4)
+}
 
 /// What the root has released and will release. It stays true however late it comes, but only as a whole.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,6 +56,8 @@ pub(crate) struct Word {
     /// In order.
     due: Vec<(Epoch, Duration)>,
     promise: Duration,
+    /// Until the next is due to be made.
+    gap: Duration,
 }
 
 impl Message for Word {

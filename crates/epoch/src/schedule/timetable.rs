@@ -11,12 +11,12 @@ use std::time::Duration;
 use tributary_host::{Address, Bug, Host};
 
 use super::clock::Stamp;
-use super::{GAP, LONGEST_PROMISE, Word};
+use super::{LONGEST_PROMISE, Word, gap};
 use crate::lease::register::{Promise, Ready};
 use crate::{Epoch, NodeId};
 
 /// Until a node has said what it needs: enough for round trips of 2 ms.
-pub(super) const FIRST_PROMISE: Duration = GAP.saturating_add(Duration::from_millis(7));
+pub(super) const FIRST_WISH: Duration = Duration::from_millis(7);
 /// The median is of so many of the latest.
 const WISHES: usize = 32;
 
@@ -79,30 +79,32 @@ impl Timetable {
         Ready { epoch, left: time.saturating_sub(now) }
     }
 
-    /// Some node would seldom be without a word if promises were this long.
+    /// Some node would seldom be without a word if promises lasted this much longer than the gap between words.
     pub fn hear(&mut self, wish: Duration) {
         self.wishes.truncate(WISHES - 1);
         self.wishes.push_front(wish);
     }
 
     /// How long the next promise will be.
-    pub fn length(&self) -> Duration {
+    pub fn length(&self, host: &Host) -> Duration {
         let mut wishes = Vec::from(self.wishes.clone());
         wishes.sort_unstable();
-        wishes.get(wishes.len() / 2).copied().unwrap_or(FIRST_PROMISE).min(LONGEST_PROMISE)
+        let wish = wishes.get(wishes.len() / 2).copied().unwrap_or(FIRST_WISH);
+        (gap(host.tick()) + wish).min(LONGEST_PROMISE)
     }
 
     /// Makes a promise, if they are being made. Its word must not leave before a majority has noted it.
     pub fn promise(&mut self, root: NodeId, made: Stamp, host: &Host) -> Option<(Promise, Word)> {
         let (voters, now, term) = (self.voters.clone()?, made.time, self.term);
-        self.promised = self.promised.max(now + self.length());
+        self.promised = self.promised.max(now + self.length(host));
         let (released, length) = (self.timely(now), self.promised - now);
         let floor = match host.has_bug(Bug::NewRootHidesInherited) {
             true => released,
             false => released.max(self.inherited),
         };
         let due = self.due.iter().map(|(epoch, time)| (*epoch, *time - now)).collect();
-        let word = Word { term, root, made, released, floor, due, promise: length };
+        let word =
+            Word { term, root, made, released, floor, due, promise: length, gap: gap(host.tick()) };
         Some((Promise { term, voters, ready: self.ready(now), length }, word))
     }
 }

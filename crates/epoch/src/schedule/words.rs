@@ -21,7 +21,7 @@ use tokio::time::timeout;
 use tributary_host::{Address, Bug, Counter, Host, MetricName};
 
 use super::clock::{self, RootClock, Stamp};
-use super::timetable::FIRST_PROMISE;
+use super::timetable::FIRST_WISH;
 use super::{LONGEST_PROMISE, Word};
 use crate::history::raft_term;
 use crate::lease::{Time, at_least, at_most};
@@ -47,6 +47,7 @@ struct Heard {
     term: u64,
     /// On the root's clock.
     made: Duration,
+    gap: Duration,
     /// The same on this node's, if that is known.
     date: Option<[Duration; 2]>,
     /// The rest are of the latest word that had a date, and came in time.
@@ -54,7 +55,7 @@ struct Heard {
     due: VecDeque<Release>,
     /// The earliest that its promise can end.
     end: Duration,
-    /// How long this node would have promises be.
+    /// By how much this node would have promises outlast the gap.
     wish: Option<Duration>,
 }
 
@@ -205,6 +206,7 @@ pub(super) fn hear(node: &Arc<Node>, word: Word) {
     }
     let now = Stamp::read(host);
     heard.learn(now.time);
+    heard.gap = word.gap;
     words.promise.set(word.promise);
     heard.date = date(node, &word, now, heard.wish);
     words.expected[0].set(now.time + SILENCE);
@@ -247,7 +249,8 @@ impl Heard {
     fn learn(&mut self, now: Duration) {
         let needed = self.date.map(|[earliest, _]| at_least(now.saturating_sub(earliest)));
         let Some(needed) = needed.filter(|it| *it < SILENCE) else { return };
-        let wish = self.wish.unwrap_or(needed.max(FIRST_PROMISE));
+        let needed = needed.saturating_sub(self.gap);
+        let wish = self.wish.unwrap_or(needed.max(FIRST_WISH));
         let wish = if needed > wish { wish + STEPS.0 } else { wish - STEPS.1.min(wish) };
         // More is never granted, and would only have to be unlearnt once the network is quick again.
         self.wish = Some(wish.min(LONGEST_PROMISE));
