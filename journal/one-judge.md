@@ -76,3 +76,18 @@ With four of 15, in a flat tree and one run each, writes went from 49 ms at p50 
 - **Giving up the lease at once was not built.** A write's validity rests on the time that the lease had left.
 - **The stalling cache node still misses on one seed of three.** Others' writes had a p99 of 15, **48** and 21 ms at a loss of 10%, and at most 16 at 33 and 66%. Changed keys had 3.2 to 4.2.
   That seed stalls for 79, 30 and 16 ms, which the judge lets pass, and then for 98. Convicting on less would also convict a healthy node for one hiccup, so it was left.
+
+## Later: convicting on two stalls
+
+A model of that check, with 2,000 seeds at a loss of 10%, says how often others' writes would miss 25 ms at p99. The same judge on three nodes that all stall by chance says how often a healthy one would be found late.
+
+| | seeds that miss | false verdicts an hour |
+| --- | --- | --- |
+| as built | 39% | 0.1 to 1.2 |
+| the verdict reaches the root at once | 36% | the same |
+| and the lease is given up at once | 29% | the same |
+| a stall counts for half its length, up to 36 ms, so that any second one convicts | 21% | 3 to 19 |
+| one stall convicts, and the lease is given up at once | 3% | at every stall of 50 ms |
+
+**Nothing was changed.** The check allows twelve slow writes, and one stall of 100 ms makes eight. So only a judge that acts on the first stall passes reliably, and each false verdict moves leaders and sends a node's reads to the voters for 5 s.
+Once the node is found, which takes a second or two, it costs the others nothing. What would close the gap is a small cluster that has words, so that doing without a lease is cheap.
