@@ -43,7 +43,7 @@ pub struct Barrier {
 /// What a barrier has to show, and how soon.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Need {
-    /// Everything, at the follower's next probe, so that any number cost PostgreSQL the same.
+    /// Everything, at the follower's next round, so that any number cost PostgreSQL the same.
     Renewal,
     /// At once, the rows and definitions of the followed tables, and who may read them. It gives no lease.
     Tables,

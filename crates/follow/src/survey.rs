@@ -1,6 +1,6 @@
 //! What PostgreSQL's catalogs say.
 //!
-//! The stream carries no DDL and no grants, so the follower takes a [`Probe`] ten times a second. It is
+//! The stream carries no DDL and no grants, so the follower takes a [`Probe`] whenever a check finds a sign of any. It is
 //! cheaper, and changes whenever a [`Survey`] would, or a role's right to read a table might.
 //!
 //! Invariant: each is one statement, and so of one snapshot.
@@ -17,17 +17,14 @@ use crate::{extensions, watchlist};
 
 /// `$1` holds the names of the tables, and `$2` is the publication's.
 const PROBE: &str = include_str!("sql/probe.sql");
-/// Parts that a probe shares with a check.
+/// Parts that a probe shares with the watchlist.
 pub const CODE: &str = include_str!("sql/code.sql");
 pub const MEANINGS: &str = include_str!("sql/meanings.sql");
 const DEFINITIONS: &str = include_str!("sql/definitions.sql");
 const KNOWN_FUNCTIONS: &str = include_str!("sql/functions.sql");
 
-#[derive(Clone)]
 pub struct Probe {
     pub snapshot: Snapshot,
-    /// When the server's settings were last read. They change with no commit.
-    configured: String,
     /// The snapshot shows no commit beyond this.
     pub inserted: Lsn,
     /// The stream can come no further than this.
@@ -95,7 +92,7 @@ impl Surveyor {
         let probe = PROBE.replace("INCARNATION", INCARNATION);
         let probe = probe.replace("CODE", CODE).replace("MEANINGS", MEANINGS);
         let (probe, watched) =
-            (probe.replace("WATCHED", &watchlist::stamps("$3").join(",")), watchlist::survey("$3"));
+            (probe.replace("WATCHED", &watchlist::stamp("$3")), watchlist::survey("$3"));
         let definitions = DEFINITIONS
             .replace("KNOWN_FUNCTIONS", KNOWN_FUNCTIONS)
             .replace("LIBRARIES", extensions::LIBRARIES);
@@ -113,13 +110,6 @@ impl Surveyor {
 
     pub async fn probe(&mut self, tables: &BTreeSet<String>) -> SqlResult<Probe> {
         Ok(self.execute("probe", tables).await?.0)
-    }
-
-    /// Whether there has been no commit and no reload since `probe`, which is far cheaper to ask than a new one.
-    pub async fn is_quiet_since(&mut self, probe: &Probe) -> SqlResult<bool> {
-        let sql = "SELECT pg_current_snapshot(), pg_conf_load_time()";
-        let [snapshot, configured] = fields(&mut self.connection, sql).await?;
-        Ok(snapshot.parse::<Snapshot>()? == probe.snapshot && configured == probe.configured)
     }
 
     pub async fn survey(&mut self, tables: &BTreeSet<String>) -> SqlResult<(Probe, Survey)> {
@@ -159,10 +149,10 @@ impl Surveyor {
             self.publication,
             self.watched
         );
-        let [snapshot, configured, inserted, flushed, publication, fingerprint, rest @ ..] =
-            fields::<8>(&mut self.connection, &sql).await?;
+        let [snapshot, inserted, flushed, publication, fingerprint, rest @ ..] =
+            fields::<7>(&mut self.connection, &sql).await?;
         let (snapshot, inserted, flushed) =
             (snapshot.parse()?, inserted.parse()?, flushed.parse()?);
-        Ok((Probe { snapshot, configured, inserted, flushed, publication, fingerprint }, rest))
+        Ok((Probe { snapshot, inserted, flushed, publication, fingerprint }, rest))
     }
 }

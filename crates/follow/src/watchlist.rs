@@ -1,6 +1,6 @@
 //! Keeping the [`Watchlist`] in line with PostgreSQL's catalogs.
 //!
-//! Invariant: its stamps are made of the rows that a check and a probe read, so neither can stay the same
+//! Invariant: its stamps are made of the rows that a probe reads, so that cannot stay the same
 //! while one of them changes.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,11 +16,10 @@ use crate::messages::Savings;
 use crate::survey::{CODE, MEANINGS, Survey};
 use crate::{Follow, REPORT_PATIENCE, upstream_mut};
 
-const KIN: &str = include_str!("sql/watched_kin.sql");
 const DEFINING: &str = include_str!("sql/watched_rows.sql");
 const MORE_MEANINGS: &str = include_str!("sql/watched_meanings.sql");
 pub const KEYED: &str = include_str!("sql/watched_keyed.sql");
-/// Each makes every check slower.
+/// Each makes every probe slower.
 const MAX_RELATIONS: usize = 500;
 
 /// What a survey says of them.
@@ -45,28 +44,15 @@ pub fn oids(list: &Watchlist) -> String {
     format!("ARRAY{:?}::oid[]", Vec::from_iter(list.relations.keys()))
 }
 
-fn table_of(rows: &str) -> String {
-    format!("({rows}) AS defining (relation, writer)")
+fn defining() -> String {
+    format!("({DEFINING}) AS defining (relation, writer)")
 }
 
-/// The parts of a check or a probe that cover the relations in the array `oids`. The first is the dearer, and
-/// changes only together with the [`tripwire`].
-pub fn stamps(oids: &str) -> [String; 2] {
-    let sum = |rows| {
-        format!(
-            "(SELECT concat(count(*), '.', sum(hashtextextended(writer::text, 0))) FROM {})",
-            table_of(rows)
-        )
-    };
-    [sum(DEFINING), format!("concat_ws('|', {}, {MORE_MEANINGS})", sum(KIN))]
-        .map(|it| format!("CASE WHEN WATCHED <> '{{}}' THEN {it} END").replace("WATCHED", oids))
-}
-
-/// Gives another value whenever PostgreSQL has parsed it again, as it does once it has heard of a change to
-/// one of the relations. It locks none of them.
-pub fn tripwire(relations: impl Iterator<Item = u32>) -> String {
-    let named = String::from_iter(relations.map(|oid| format!(", '{oid}'::regclass")));
-    format!("SELECT 'now'::timestamptz WHERE cardinality(ARRAY[0::regclass{named}]) > 0")
+/// The part of a probe that covers the relations in the array `oids`.
+pub fn stamp(oids: &str) -> String {
+    let sum = "SELECT concat(count(*), '.', sum(hashtextextended(writer::text, 0)))";
+    format!("CASE WHEN WATCHED <> '{{}}' THEN concat_ws('|', ({sum} FROM {}), {MORE_MEANINGS}) END", defining())
+        .replace("WATCHED", oids)
 }
 
 /// The part of a survey that gives the [`Sightings`].
@@ -75,7 +61,7 @@ pub fn survey(oids: &str) -> String {
         .replace("INCARNATION", INCARNATION)
         .replace("SHARED", &[CODE, MEANINGS, MORE_MEANINGS].join(","))
         .replace("KEYED", KEYED)
-        .replace("DEFINING", &table_of(&[DEFINING, KIN].join(" UNION ALL ")))
+        .replace("DEFINING", &defining())
         .replace("WATCHED", oids)
 }
 

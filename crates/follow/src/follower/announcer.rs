@@ -25,7 +25,7 @@ use super::flush::FLUSH;
 use super::herald::Herald;
 use super::start::promptly;
 use super::stream::{MAX_CHANGES, Transaction};
-use super::watch::Watch;
+use super::watch::{Checked, Watch};
 use crate::messages::{Announcement, Glance};
 use crate::signs::Imprint;
 use crate::{Node, upstream_of};
@@ -131,7 +131,7 @@ async fn answer(
 ) -> SqlResult<Infallible> {
     let mut connection = connect(node).await?;
     let (mut watch, mut passed, mut stamped) =
-        (Watch::default(), None, (String::new(), Instant::now()));
+        (Watch::default(), None, (None, Instant::now()));
     loop {
         let mut askers = Vec::new();
         if inbox.recv_many(&mut askers, MAX_WAITING).await == 0 {
@@ -139,9 +139,9 @@ async fn answer(
         }
         // Its catalog has to settle first, since commits are held only from then.
         let Some(before) = ledger.settled(node) else { continue };
-        let (cut, stamp) = watch.check(&mut connection, &before.catalog).await?;
-        if stamp != stamped.0 {
-            stamped = (stamp, Instant::now());
+        let Checked { cut, stamp, .. } = watch.check(&mut connection, &before.catalog).await?;
+        if stamped.0.as_ref() != Some(&stamp) {
+            stamped = (Some(stamp), Instant::now());
         }
         if passed.as_ref() != Some(&cut.snapshot) {
             if !cut.is_flushed && timeout(FLUSHING, ledger.until_passed(&cut)).await.is_err() {

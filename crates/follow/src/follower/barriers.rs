@@ -29,8 +29,8 @@ const CUT_PERIOD: Duration = Duration::from_millis(50);
 
 pub struct Barriers {
     inbox: mpsc::Receiver<Asked>,
-    /// Each with the time when it arrived: those for which a check will do, and those that need a probe.
-    waiting: [VecDeque<(Instant, Responder<Barrier>)>; 2],
+    /// Each with the time when it arrived.
+    waiting: VecDeque<(Instant, Responder<Barrier>)>,
     /// The most that any has that arrived since the last round.
     need: Need,
 }
@@ -47,7 +47,7 @@ impl Barriers {
     }
 
     pub fn is_waiting(&self) -> bool {
-        !self.waiting.iter().all(VecDeque::is_empty)
+        !self.waiting.is_empty()
     }
 
     /// Waits for one. It may be dropped at any point.
@@ -66,9 +66,8 @@ impl Barriers {
 
     fn admit(&mut self, (barrier, responder): Asked) {
         self.need = self.need.max(barrier.need);
-        let waiting = &mut self.waiting[usize::from(barrier.need != Need::Tables)];
-        waiting.drain(..waiting.len().saturating_sub(MAX_WAITING));
-        waiting.push_back((Instant::now(), responder));
+        self.waiting.drain(..self.waiting.len().saturating_sub(MAX_WAITING));
+        self.waiting.push_back((Instant::now(), responder));
     }
 
     /// Runs `work`, and takes cuts meanwhile: now and then, and for the barriers that arrive.
@@ -100,13 +99,10 @@ impl Barriers {
         self.need = Need::Renewal;
     }
 
-    /// `epoch` shows all that PostgreSQL did to the followed tables by `reached`, and to its other
-    /// definitions by `probed`.
-    pub fn answer(&mut self, reached: Instant, probed: Instant, epoch: Epoch) {
-        for (waiting, shown) in self.waiting.iter_mut().zip([reached, reached.min(probed)]) {
-            while let Some((_, barrier)) = waiting.pop_front_if(|(arrived, _)| *arrived < shown) {
-                barrier.reply(epoch);
-            }
+    /// `epoch` shows all that PostgreSQL did by `reached`.
+    pub fn answer(&mut self, reached: Instant, epoch: Epoch) {
+        while let Some((_, barrier)) = self.waiting.pop_front_if(|(arrived, _)| *arrived < reached) {
+            barrier.reply(epoch);
         }
     }
 }

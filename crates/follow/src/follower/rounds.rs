@@ -16,7 +16,7 @@ use tributary_epoch::{CatalogError, Epoch};
 use tributary_host::Counter;
 use tributary_schema::{Catalog, Followed, TableId};
 use tributary_shard::{Op, WriteError};
-use tributary_upstream::Parts;
+use tributary_upstream::{Lsn, Parts};
 use tributary_value::{SqlError, SqlResult};
 
 use super::announcer::{Applied, announce};
@@ -34,15 +34,19 @@ use super::stream::{Stream, Transaction};
 use super::tables::Tables;
 use super::thrift::economise;
 use super::unpublishing::unpublish;
-use super::watch::Watch;
+use super::watch::{Checked, Stamp, Watch};
 use super::{Task, superseded};
 use crate::catalog;
 use crate::messages::Need;
 use crate::survey::{Probe, Survey, Surveyor};
 use crate::{Node, slot_name, upstream_mut, upstream_of, watchlist};
 
-/// The longest time between probes.
+/// The longest time between rounds.
 const TICK: Duration = Duration::from_millis(100);
+/// Though no check calls for one, probes take one part in so many of the time. They see what can change no answer,
+/// such as the labels of other enums.
+const PROBING_SHARE: u32 = 1000;
+const RAREST_PROBES: Duration = Duration::from_secs(30);
 /// The shortest between rounds, while no barrier waits. A round costs PostgreSQL and every shard much the same
 /// however little it holds, and a barrier that finds none under way is answered sooner.
 const UNHURRIED: Duration = Duration::from_millis(10);
@@ -80,14 +84,12 @@ pub struct Follower {
     must_unpublish: bool,
     /// As [`unpublish`] keeps them.
     published: BTreeSet<u32>,
-    last_probe: Option<Probe>,
     /// When the last round began, and the catalog that agrees with it.
     checked: (Instant, Arc<Catalog>),
-    /// When the last began that was a probe.
-    probed: Instant,
+    next_probe: Instant,
     watch: Watch,
     /// Of a check that a probe has since found the catalog to agree with.
-    stamp: Option<String>,
+    stamp: Option<Stamp>,
     /// Whether the last step applied something, so that there may be more.
     is_busy: bool,
     /// Whether the copies may now be taken in pieces to the next cut. See [`Self::recall_readers`].
@@ -118,9 +120,8 @@ impl Follower {
             reconciled: None,
             must_unpublish: false,
             published: BTreeSet::new(),
-            last_probe: None,
             checked: (now, catalog),
-            probed: now,
+            next_probe: now,
             watch: Watch::default(),
             stamp: None,
             is_busy: false,
@@ -164,7 +165,7 @@ impl Follower {
         if let Some(end) = &mut self.node.desk.report.lock().log_end {
             *end = self.backlog.applied().lsn.0.max(*end);
         }
-        self.barriers.answer(self.backlog.reached(), self.probed, self.epoch);
+        self.barriers.answer(self.backlog.reached(), self.epoch);
         let ((checked, catalog), through) = (self.checked.clone(), self.backlog.applied().needed());
         if self.reconciled == Some(catalog.version) {
             let applied = Applied { epoch: self.epoch, through, catalog, checked };
@@ -174,9 +175,8 @@ impl Follower {
 
     /// When a round is due, unless something hurries it.
     fn next_round(&self) -> Instant {
-        let probe = self.probed + TICK;
         let pause = if self.checked.1.do_hits_wait() { UNREAD } else { UNHURRIED };
-        if self.backlog.is_empty() { probe } else { probe.min(self.checked.0 + pause) }
+        self.checked.0 + if self.backlog.is_empty() { TICK } else { pause }
     }
 
     fn is_round_due(&self) -> bool {
@@ -216,27 +216,29 @@ impl Follower {
     async fn round(&mut self) -> SqlResult<()> {
         self.finish_copies().await?;
         let (asked, catalog) = (Instant::now(), self.node.cluster.catalog());
-        let must_probe = self.barriers.need() == Need::Everything || asked >= self.probed + TICK;
+        let must_probe = self.barriers.need() == Need::Everything || asked >= self.next_probe;
         self.barriers.note_round();
         if !must_probe && self.reconciled == Some(catalog.version) {
-            let (cut, stamp) = self.watch.check(&mut self.surveyor.connection, &catalog).await?;
+            let Checked { cut, flushed, stamp } = self.watch.check(&mut self.surveyor.connection, &catalog).await?;
             if self.stamp.as_ref() == Some(&stamp) {
-                self.checked = (cut.asked, catalog);
-                self.backlog.add_cut(cut);
+                self.end_round(cut, flushed, catalog);
                 return Ok(());
             }
             // It is forgotten unless the probe finds nothing new.
             self.stamp = Some(stamp);
         }
         let (probe, catalog) = self.look().await?;
-        (self.checked, self.probed) = ((asked, catalog), asked);
-        // While transactions are coming, it would seldom still hold.
-        self.last_probe = self.backlog.is_empty().then(|| probe.clone());
         let Probe { snapshot, inserted: end, flushed, .. } = probe;
+        self.end_round(Cut { snapshot, end, is_flushed: flushed >= end, asked }, flushed, catalog);
+        Ok(())
+    }
+
+    /// With a `catalog` that agrees with the cut.
+    fn end_round(&mut self, cut: Cut, flushed: Lsn, catalog: Arc<Catalog>) {
+        self.checked = (cut.asked, catalog);
         *self.node.desk.looked.lock() = Some(Instant::now());
         self.node.desk.report.lock().log_end = Some(flushed.0);
-        self.backlog.add_cut(Cut { snapshot, end, is_flushed: flushed >= end, asked });
-        Ok(())
+        self.backlog.add_cut(cut);
     }
 
     fn next_nudge(&mut self) -> Option<Instant> {
@@ -334,12 +336,9 @@ impl Follower {
             let names = catalog::wanted_tables(upstream);
             self.surveyor.watched = watchlist::oids(&upstream.watched);
             if self.reconciled == Some(catalog.version) {
-                if let Some(last) = self.last_probe.take().filter(|_| self.backlog.is_empty())
-                    && promptly(self.surveyor.is_quiet_since(&last)).await?
-                {
-                    return Ok((last, catalog));
-                }
+                let began = Instant::now();
                 let probe = promptly(self.surveyor.probe(&names)).await?;
+                self.next_probe = began + (PROBING_SHARE * began.elapsed()).min(RAREST_PROBES);
                 if probe.fingerprint == upstream.fingerprint
                     && probe.publication == self.publication
                 {

@@ -1,146 +1,183 @@
 //! Taking a cut without going through PostgreSQL's catalogs.
 //!
-//! A *check* reads the catalogs' rows for the followed tables and for whatever has their names, in the cut's
-//! own snapshot. So it shows a migration exactly when the cut does, and takes no lock on those tables.
-//! Columns, functions and operators are many, so it reads them only if a *tripwire* says that one may have changed.
-//! And it reads nothing while the snapshot is that of the last check, since nothing has been committed then.
+//! A *check* reads the small catalogs, in the cut's own snapshot. For relations, functions, operators and schemas it only
+//! asks a *tripwire* whether its backend has had news of any, so it costs the same however many there are. It takes no
+//! lock on a table. And it reads nothing while the snapshot is that of the last check, since nothing has been committed then.
+//!
+//! A commit sends its news after it shows, but before it lets go of its id. So the wire counts only once no
+//! transaction that the cut shows still holds that.
 //!
 //! Invariant: under one version of our catalog, two checks have the same stamp only if every query of the
-//! followed tables means the same at both, to every role.
+//! followed and watched relations has meant the same, to every role, since the first of them ended.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use tributary_schema::Catalog;
-use tributary_upstream::{Connection, Lsn, literal};
+use tributary_upstream::{Connection, Lsn, Snapshot};
 use tributary_value::SqlResult;
 
 use super::backlog::Cut;
 use super::start::promptly;
-use crate::survey::{CODE, MEANINGS, fields};
-use crate::{upstream_of, watchlist};
+use crate::survey::fields;
+use crate::upstream_of;
 
-const CUT: &str =
-    "SELECT pg_current_snapshot(), pg_current_wal_insert_lsn(), pg_current_wal_flush_lsn()";
+const CUT: &str = "SELECT pg_current_snapshot(), pg_current_wal_insert_lsn()";
 const CHECK: &str = include_str!("../sql/check.sql");
-const TABLES: &str = include_str!("../sql/check_tables.sql");
-/// With `$1`, it leaves the locks alone.
 const TRIPWIRE: &str = include_str!("../sql/tripwire.sql");
-/// Listing this many, as during a dump, costs about what reading the functions does.
-const MANY_LOCKS: u64 = 500;
-/// Before they are then counted again.
+/// Those that its lookups use: of `pg_proc`, `pg_operator`, `pg_class` and `pg_ts_config_map`.
+const WIRED_INDEXES: [u32; 4] = [2691, 2689, 3455, 3609];
+/// Listing this many, as during a dump, costs about what a probe does.
+const MANY_LOCKS: u64 = 1500;
+/// Before they are then counted again. Each check counts as tripped meanwhile.
 const RESPITE: Duration = Duration::from_secs(1);
+/// In milliseconds, before each further look for news that is due. After the last, it is taken to be bad.
+const PAUSES: [u64; 4] = [0, 0, 1, 2];
+
+/// What a check has found.
+#[derive(Clone)]
+pub struct Checked {
+    pub cut: Cut,
+    pub flushed: Lsn,
+    pub stamp: Stamp,
+}
+
+#[derive(Clone, PartialEq)]
+pub struct Stamp {
+    trips: u64,
+    /// When the server's settings were last read. They change with no commit.
+    configured: String,
+    rows: [String; 2],
+}
 
 /// What one connection has prepared, and last found.
 #[derive(Default)]
 pub struct Watch {
     version: Option<u64>,
     statement: String,
-    /// The stamp of functions and operators, and of the relations' definitions.
-    code: String,
-    /// What the [tripwire](watchlist::tripwire) of those relations last gave.
+    /// When the tripwire was last parsed, and how often it has tripped.
     parsed: String,
-    /// Whether the last check left the wire untripped. What trips it may be too new for that check's snapshot.
-    is_armed: bool,
+    trips: u64,
     crowded_until: Option<Instant>,
-    /// What the last check returned.
-    last: Option<(Cut, String)>,
+    last: Option<Checked>,
+    /// Whether the last found that nothing had been committed, as the next is then likely to.
+    is_quiet: bool,
 }
 
 impl Watch {
-    /// Returns a cut and its stamp.
     pub async fn check(
         &mut self,
         connection: &mut Connection,
         catalog: &Catalog,
-    ) -> SqlResult<(Cut, String)> {
+    ) -> SqlResult<Checked> {
         if self.version.replace(catalog.version) != Some(catalog.version) {
             self.last = None;
             self.prepare(connection, catalog).await?;
         }
-        if let Some((last, stamp)) = &self.last {
-            let Cut { snapshot, asked, .. } = bare_cut(connection).await?;
-            if snapshot == last.snapshot {
-                // The log may have grown, but by no commit, so the stream need come no further.
-                return Ok((Cut { snapshot, asked, ..*last }, stamp.clone()));
+        let asked = Instant::now();
+        if let Some(last) = self.last.as_mut().filter(|_| self.is_quiet) {
+            let sql = "SELECT pg_current_snapshot(), pg_conf_load_time()";
+            let [snapshot, configured] = promptly(fields(connection, sql)).await?;
+            if last.cut.snapshot == snapshot.parse()? && last.stamp.configured == configured {
+                last.cut.asked = asked;
+                return Ok(last.clone());
             }
         }
-        loop {
-            if let Some(checked) = self.attempt(connection).await? {
-                return Ok(self.last.insert(checked).clone());
+        let (mut checked, mut holders) = self.look(connection).await?;
+        let mut pauses = PAUSES.into_iter().map(Duration::from_millis);
+        while is_news_due(&holders, &checked.cut.snapshot) {
+            match pauses.next() {
+                Some(Duration::ZERO) => {}
+                Some(pause) => sleep(pause).await,
+                None => {
+                    self.trips += 1;
+                    break;
+                }
             }
+            holders = self.look(connection).await?.1;
         }
+        checked.stamp.trips = self.trips;
+        let same = self.last.take().filter(|it| it.cut.snapshot == checked.cut.snapshot);
+        self.is_quiet = same.is_some();
+        if let Some(last) = same {
+            // The log may have grown, but by no commit, so the stream need come no further.
+            checked.cut = Cut { asked: checked.cut.asked, ..last.cut };
+        }
+        Ok(self.last.insert(checked).clone())
     }
 
-    /// `None` if it should have read all definitions, as the next then does.
-    async fn attempt(&mut self, connection: &mut Connection) -> SqlResult<Option<(Cut, String)>> {
+    /// Also returns who held transactions' ids just before the wire was looked at.
+    async fn look(&mut self, connection: &mut Connection) -> SqlResult<(Checked, String)> {
         let asked = Instant::now();
         let is_crowded = self.crowded_until.is_some_and(|until| asked < until);
-        let must_read = !std::mem::take(&mut self.is_armed) || is_crowded;
-        let statement = if must_read { "whole_cut" } else { "cut" };
-        // The plan is kept however much the catalogs grow.
-        let sql = format!(
-            "SET LOCAL enable_seqscan = off; EXECUTE {statement}({is_crowded}); EXECUTE wire"
-        );
-        let [cut @ .., rows, code, is_tripped, locks, parsed] =
-            promptly(fields::<8>(connection, &sql)).await?;
-        if must_read {
-            self.code = code;
-        }
-        if locks.parse().is_ok_and(|locks: u64| locks > MANY_LOCKS) {
+        let sql = format!("EXECUTE cut({is_crowded}); EXECUTE wire");
+        let [snapshot, end, configured, small, roles, locks, flushed, _, is_tripped, parsed] =
+            promptly(fields(connection, &sql)).await?;
+        let (count, holders) = locks.split_once(' ').unwrap_or((&locks, ""));
+        if count.parse().is_ok_and(|count: u64| count > MANY_LOCKS) {
             self.crowded_until = Some(Instant::now() + RESPITE);
         }
         let is_as_parsed = std::mem::replace(&mut self.parsed, parsed) == self.parsed;
-        self.is_armed = is_tripped == "f" && is_as_parsed;
-        Ok((must_read || self.is_armed)
-            .then_some((read_cut(cut, asked)?, rows + self.code.as_str())))
+        self.trips += u64::from(is_crowded || is_tripped != "f" || !is_as_parsed);
+        let stamp = Stamp { trips: self.trips, configured, rows: [small, roles] };
+        let (cut, flushed) = read_cut([snapshot, end, flushed], asked)?;
+        Ok((Checked { cut, flushed, stamp }, holders.into()))
     }
 
     async fn prepare(&mut self, connection: &mut Connection, catalog: &Catalog) -> SqlResult<()> {
-        let tables = &upstream_of(catalog)?.tables;
-        let array = |oids: Vec<u32>| format!("ARRAY{oids:?}::oid[]");
-        let names = Vec::from_iter(tables.keys().map(|name| literal(name))).join(",");
-        let oids = Vec::from_iter(tables.values().map(|it| it.relation.oid));
-        // The names go in last, so that nothing is put into them.
-        let [check, followed] = [CHECK, TABLES].map(|sql| {
-            sql.replace("MEANINGS", MEANINGS)
-                .replace("TABLES", &array(oids.clone()))
-                .replace("ENUMS", &array(catalog.enums.keys().copied().collect()))
-                .replace("NAMES", &format!("ARRAY[{names}]::name[]"))
-        });
-        let list = &upstream_of(catalog)?.watched;
-        let [defined, watched] = watchlist::stamps(&watchlist::oids(list));
-        let wire = watchlist::tripwire(list.relations.keys().copied().chain(oids));
-        let reading = |code: &str| {
-            format!(
-                "{CUT}, ROW({check}, {watched}), {code}, is_tripped OR is_news_due, locks FROM ({TRIPWIRE}) it"
-            )
-        };
-        let statement = format!(
-            "PREPARE cut (bool) AS {}; PREPARE whole_cut (bool) AS {}; PREPARE wire AS {wire}",
-            reading("''"),
-            reading(&format!("ROW({CODE}, {followed}, {defined})"))
-        );
+        let is_watching = !upstream_of(catalog)?.watched.relations.is_empty();
+        let check = CHECK
+            .replace("IS_WATCHING", &is_watching.to_string())
+            .replace("ENUMS", &format!("ARRAY{:?}::oid[]", Vec::from_iter(catalog.enums.keys())));
+        let statement = format!("PREPARE cut (bool) AS {CUT}, pg_conf_load_time(), {check}");
         if statement != self.statement {
-            let free = if self.statement.is_empty() {
-                ""
+            let first = if self.statement.is_empty() {
+                let scans = WIRED_INDEXES.map(|oid| format!("pg_stat_get_xact_numscans({oid})"));
+                format!("PREPARE wire AS {}", TRIPWIRE.replace("SCANS", &scans.join(" + ")))
             } else {
-                "DEALLOCATE cut; DEALLOCATE whole_cut; DEALLOCATE wire"
+                "DEALLOCATE cut".into()
             };
-            promptly(connection.query(&format!("{free}; {statement}"))).await?;
+            promptly(connection.query(&format!("{first}; {statement}"))).await?;
             self.statement = statement;
         }
         Ok(())
     }
 }
 
-/// One that says nothing of definitions.
-pub async fn bare_cut(connection: &mut Connection) -> SqlResult<Cut> {
-    let asked = Instant::now();
-    read_cut(promptly(fields(connection, CUT)).await?, asked)
+/// Whether one of the `holders` has ended, by this snapshot. That lists no subtransactions, so the id of one
+/// seems to have ended while its holder's own has not.
+fn is_news_due(holders: &str, snapshot: &Snapshot) -> bool {
+    let mut have_ended = BTreeMap::new();
+    for (holder, xid) in holders.split(' ').filter_map(|it| it.split_once('=')) {
+        *have_ended.entry(holder).or_insert(true) &= xid.parse().map_or(true, |it| snapshot.shows(it));
+    }
+    have_ended.into_values().any(|it| it)
 }
 
-fn read_cut([snapshot, end, flushed]: [String; 3], asked: Instant) -> SqlResult<Cut> {
+/// One that says nothing of definitions.
+pub async fn bare_cut(connection: &mut Connection) -> SqlResult<Cut> {
+    let (asked, sql) = (Instant::now(), format!("{CUT}, pg_current_wal_flush_lsn()"));
+    Ok(read_cut(promptly(fields(connection, &sql)).await?, asked)?.0)
+}
+
+fn read_cut([snapshot, end, flushed]: [String; 3], asked: Instant) -> SqlResult<(Cut, Lsn)> {
     let (end, flushed): (Lsn, Lsn) = (end.parse()?, flushed.parse()?);
-    Ok(Cut { snapshot: snapshot.parse()?, end, is_flushed: flushed >= end, asked })
+    Ok((Cut { snapshot: snapshot.parse()?, end, is_flushed: flushed >= end, asked }, flushed))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn news_is_due_from_a_holder_whose_every_id_has_ended() {
+        let snapshot = "10:20:10,15".parse().unwrap();
+        for holders in ["", "3/1=10", "3/1=12 3/1=10 4/7=20"] {
+            assert!(!is_news_due(holders, &snapshot), "{holders}");
+        }
+        for holders in ["3/1=12", "3/1=10 4/7=9 5/2=21"] {
+            assert!(is_news_due(holders, &snapshot), "{holders}");
+        }
+    }
 }

@@ -2,7 +2,6 @@
 -- VACUUM does. Tables and types of other schemas count too, since one of the same name may hide ours.
 -- Each xmin is hashed before it is added, since 100 + 102 is also 101 + 101.
 pg_current_snapshot(),
-pg_conf_load_time(),
 pg_current_wal_insert_lsn(),
 pg_current_wal_flush_lsn(),
 (SELECT concat(oid, '.', xmin) FROM pg_publication WHERE pubname = $2),
