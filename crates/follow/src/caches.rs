@@ -251,6 +251,7 @@ impl Follow {
                 (_, Some(Progress::Waiting)) => {
                     "waiting for older transactions, a lock or its turn".into()
                 }
+                (_, Some(Progress::Detached)) => "catching up with a flood of changes".into(),
                 (_, None) => trouble.clone().unwrap_or("about to begin".into()),
             };
             TableStatus { name, state: state.into(), detail }

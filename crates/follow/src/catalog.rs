@@ -27,6 +27,8 @@ pub struct Findings {
     pub spoiled: BTreeSet<TableId>,
     /// Copies that have caught up, with the membership of the publication that they began under.
     pub copied: BTreeMap<TableId, u32>,
+    /// Copies that are out of use until they have caught up again.
+    pub detached: BTreeSet<TableId>,
     /// Copies whose every change of definition the stream has passed.
     pub settled: BTreeSet<TableId>,
     /// Why each of these tables is not being copied for now.
@@ -134,7 +136,10 @@ pub fn reconcile(catalog: &Catalog, survey: &Survey, findings: &Findings) -> Sql
         let kept =
             before.filter(|before| !findings.spoiled.contains(&before.id)).and_then(|before| {
                 let copied = findings.copied.get(&before.id).copied();
-                carry_on(before, catalog.tables.get(&before.id)?, &relation, copied)
+                let (mut followed, table) =
+                    carry_on(before, catalog.tables.get(&before.id)?, &relation, copied)?;
+                followed.is_copied &= !findings.detached.contains(&before.id);
+                Some((followed, table))
             });
         if let Some((before, (now, _))) = before.zip(kept.as_ref()) {
             let is_pending =

@@ -189,6 +189,8 @@ pub enum Progress {
         /// By PostgreSQL's statistics.
         estimate: u64,
     },
+    /// It was copied, but then changed faster than it could be followed.
+    Detached,
 }
 
 /// How the following goes, as one node sees it.

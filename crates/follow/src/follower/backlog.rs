@@ -17,6 +17,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use tributary_upstream::{Commit, Lsn, Snapshot};
 
+use super::laggards::Waiting;
 use super::stream::{MAX_BYTES, MAX_CHANGES, Transaction};
 use crate::freshness::LEASE;
 
@@ -128,6 +129,20 @@ impl Backlog {
 
     pub fn is_empty(&self) -> bool {
         self.pending.is_empty()
+    }
+
+    pub fn waiting(&self) -> Waiting {
+        let mut waiting = Waiting::new();
+        let changes = self.pending.iter().map(|it| &it.changes[..]);
+        for run in changes.flat_map(|it| it.chunk_by(|a, b| a.layout.table == b.layout.table)) {
+            *waiting.entry(run[0].layout.table).or_default() += run.len();
+        }
+        waiting
+    }
+
+    /// Whether the stream has brought all that was committed by `moment`, as far as the cuts say.
+    pub fn has_received(&self, moment: Instant) -> bool {
+        self.cuts.iter().all(|cut| cut.asked > moment || cut.end <= self.received())
     }
 
     /// Whether the stream has yet to bring all that some cut shows.

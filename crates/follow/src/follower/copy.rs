@@ -8,16 +8,20 @@
 //! column still ends with the last value that was written to it. An update that finds no row does
 //! nothing, which is right: the piece with that key lacked the row, so a later change deletes it.
 //!
+//! A table that cannot be kept up with is *detached*. It becomes a copy that has been read already, and all its further
+//! changes go to the spool.
+//!
 //! Invariant: each commit is in the first snapshot or in the spool. For that, the snapshot is taken only
 //! when every transaction has ended that could have written to the table before it was published.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use tributary_schema::{Table, TableId};
 use tributary_shard::{Op, Verb};
 use tributary_upstream::Snapshot;
@@ -29,10 +33,13 @@ use super::rows::Misfit;
 use super::spool::{Batch, Spool};
 use crate::Node;
 
+/// A detached table comes back once its changes have filled no batch in this time.
+const CALM: Duration = Duration::from_millis(500);
+
 /// A copy that has not yet caught up with the stream.
 pub struct Copy {
-    /// From before it began. What this shows, the copy's own snapshots will too.
-    earlier: Snapshot,
+    /// From before it began, unless it is detached. What this shows, the copy's own snapshots will too.
+    earlier: Option<Snapshot>,
     has_begun: Arc<AtomicBool>,
     spool: Arc<Mutex<Spool>>,
     pub loaded: Option<Loaded>,
@@ -57,18 +64,37 @@ impl Copy {
         let load = async move {
             let loaded = reader.run(&turns).await?;
             // Here it holds up no other table.
-            replay(&on, &loaded.snapshot, || filling.lock().pop_full()).await?;
+            replay(&on, loaded.snapshot.as_ref(), || filling.lock().pop_full()).await?;
             Ok(Loaded { at: Instant::now(), ..loaded })
         };
         let task = node.host.spawn(async move { _ = done.send((id, load.await)) });
-        Copy { earlier, has_begun, spool, loaded: None, _task: Task(task) }
+        Copy { earlier: Some(earlier), has_begun, spool, loaded: None, _task: Task(task) }
+    }
+
+    /// For a table whose rows have every transaction that is applied, under this `membership` of the publication.
+    pub fn detach(
+        node: &Arc<Node>,
+        (id, membership): (TableId, u32),
+        done: mpsc::UnboundedSender<CopyResult>,
+    ) -> Copy {
+        let spool = Arc::new(Mutex::new(Spool::new(node.spools.clone())));
+        let (on, filling) = (node.clone(), spool.clone());
+        let load = async move {
+            loop {
+                sleep(CALM).await;
+                if !replay(&on, None, || filling.lock().pop_full()).await? {
+                    return Ok(Loaded { snapshot: None, at: Instant::now(), membership, is_marked: true });
+                }
+            }
+        };
+        let task = node.host.spawn(async move { _ = done.send((id, load.await)) });
+        Copy { earlier: None, has_begun: Arc::new(true.into()), spool, loaded: None, _task: Task(task) }
     }
 
     /// For a transaction that some cut shows, as will any snapshot that is yet to be taken.
     pub fn has(&self, xid: u32) -> bool {
-        !self.has_begun.load(SeqCst)
-            || self.earlier.shows(xid)
-            || self.loaded.as_ref().is_some_and(|it| it.snapshot.shows(xid))
+        let first = self.loaded.iter().flat_map(|it| &it.snapshot);
+        !self.has_begun.load(SeqCst) || self.earlier.iter().chain(first).any(|it| it.shows(xid))
     }
 
     /// For the ops of a change to `table` that it does not have.
@@ -90,18 +116,21 @@ impl Copy {
     /// Replays what is left, once it is loaded and the stream has passed its last piece.
     pub async fn finish(self, node: &Node) -> Result<(), Misfit> {
         let loaded = self.loaded.expect("only a copy that is loaded can have caught up");
-        replay(node, &loaded.snapshot, || self.spool.lock().pop()).await
+        replay(node, loaded.snapshot.as_ref(), || self.spool.lock().pop()).await.map(drop)
     }
 }
 
+/// Returns whether there was anything to replay.
 async fn replay(
     node: &Node,
-    first: &Snapshot,
+    first: Option<&Snapshot>,
     mut next: impl FnMut() -> std::io::Result<Option<Batch>>,
-) -> Result<(), Misfit> {
+) -> Result<bool, Misfit> {
+    let mut had_any = false;
     while let Some(batch) = next()? {
-        let lacking = batch.into_iter().filter(|(xid, _)| !first.shows(*xid));
+        let lacking = batch.into_iter().filter(|(xid, _)| first.is_none_or(|it| !it.shows(*xid)));
         write_visibly(node, lacking.map(|(_, op)| op).collect()).await?;
+        had_any = true;
     }
-    Ok(())
+    Ok(had_any)
 }

@@ -11,6 +11,7 @@ mod copy;
 mod flush;
 mod herald;
 mod labels;
+mod laggards;
 pub(crate) mod leaving;
 mod load;
 mod merges;

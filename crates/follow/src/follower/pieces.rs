@@ -80,8 +80,8 @@ struct Sight {
 }
 
 pub struct Loaded {
-    /// Of the first piece.
-    pub snapshot: Snapshot,
+    /// Of the first piece, if any was read.
+    pub snapshot: Option<Snapshot>,
     /// A cut that is asked for after this shows all that any piece does.
     pub at: Instant,
     pub membership: u32,
@@ -163,8 +163,7 @@ impl Reader {
             sleep(if is_wasted { pause } else { PAUSE }).await;
         }
         self.load.finish().await?;
-        let (snapshot, membership) =
-            self.first.zip(self.membership).expect("a piece has been read");
+        let (snapshot, membership) = (self.first, self.membership.expect("a piece has been read"));
         Ok(Loaded { snapshot, at: Instant::now(), membership, is_marked: self.is_marked })
     }
 

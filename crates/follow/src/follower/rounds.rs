@@ -37,6 +37,7 @@ use super::unpublishing::unpublish;
 use super::watch::{Checked, Stamp, Watch};
 use super::{Task, superseded};
 use crate::catalog;
+use crate::freshness::LEASE;
 use crate::messages::Need;
 use crate::survey::{Probe, Survey, Surveyor};
 use crate::{Node, slot_name, upstream_mut, upstream_of, watchlist};
@@ -146,6 +147,7 @@ impl Follower {
         *self.node.desk.ledger.lock() = Some((term, self.stream.ledger.clone()));
         loop {
             self.gather().await?;
+            self.detach_laggard()?;
             if self.is_round_due() {
                 self.round().await?;
             }
@@ -159,6 +161,20 @@ impl Follower {
                 self.do_chores().await?;
             }
         }
+    }
+
+    fn detach_laggard(&mut self) -> SqlResult<()> {
+        // After an outage, rows come as fast as PostgreSQL can send them, however seldom they were written.
+        let (now, backlog) = (Instant::now(), &self.backlog);
+        let is_current = now.checked_sub(LEASE / 2).is_some_and(|it| backlog.has_received(it));
+        let lag = if is_current { now - backlog.reached() } else { Duration::ZERO };
+        if self.reconciled.is_some()
+            && let Some(oid) = self.tables.laggards.find(lag, || backlog.waiting())
+            && self.tables.detach(&self.node, upstream_of(&self.checked.1)?, oid)
+        {
+            self.reconciled = None;
+        }
+        Ok(())
     }
 
     fn tell(&mut self) {

@@ -12,9 +12,11 @@ use tributary_schema::{Catalog, Followed, Relation, TableId, Upstream};
 use tributary_value::SqlResult;
 
 use super::copy::{Copy, CopyResult};
+use super::laggards::Laggards;
 use super::pieces::Reader;
 use super::transitions::Transitions;
 use crate::catalog::Findings;
+use crate::messages::Progress;
 use crate::survey::Probe;
 use crate::{Node, upstream_of};
 
@@ -30,6 +32,7 @@ pub struct Tables {
     pub copies: BTreeMap<TableId, Copy>,
     pub outcomes: (mpsc::UnboundedSender<CopyResult>, mpsc::UnboundedReceiver<CopyResult>),
     pub transitions: Transitions,
+    pub laggards: Laggards,
     turns: Arc<Semaphore>,
     setbacks_end: Instant,
     next_setback: Duration,
@@ -63,6 +66,7 @@ impl Tables {
             copies: BTreeMap::new(),
             outcomes: mpsc::unbounded_channel(),
             transitions: Transitions::default(),
+            laggards: Laggards::default(),
             turns: Arc::new(Semaphore::new(COPIES_AT_ONCE)),
             setbacks_end: Instant::now(),
             next_setback: SETBACK,
@@ -101,6 +105,23 @@ impl Tables {
         })
     }
 
+    /// Takes the table of this `oid` out of use at the next round, unless that would spare no other. Returns whether it has.
+    pub fn detach(&mut self, node: &Arc<Node>, upstream: &Upstream, oid: u32) -> bool {
+        let table = upstream.tables.values().find(|it| it.relation.oid == oid && it.is_copied);
+        let Some((table, membership)) = table.zip(table.and_then(|it| it.relation.membership)) else {
+            return false;
+        };
+        let name = &table.relation.name;
+        if !upstream.watched.may_have_results() && upstream.caches.values().all(|it| it.tables.contains(name)) {
+            return false;
+        }
+        tracing::warn!(table = name, "the table changes faster than it can be followed; its caches wait until it is calmer");
+        node.desk.report.lock().copies.insert(name.clone(), Progress::Detached);
+        self.findings.detached.insert(table.id);
+        self.copies.insert(table.id, Copy::detach(node, (table.id, membership), self.outcomes.0.clone()));
+        true
+    }
+
     /// Starts and stops copies to suit a catalog that has taken in the findings.
     pub fn adopt(
         &mut self,
@@ -116,6 +137,7 @@ impl Tables {
         self.findings.has_judged_caches = true;
         self.findings.spoiled.clear();
         self.findings.copied.clear();
+        self.findings.detached.clear();
         self.copies.retain(|id, _| catalog.tables.contains_key(id));
         self.findings.settled.clear();
         let is_copying = |name: &String| tables.get(name).is_some_and(|it| !it.is_copied);
