@@ -25,7 +25,9 @@ const MAX_RELATIONS: usize = 500;
 /// What a survey says of them.
 #[derive(Default, Deserialize)]
 pub struct Sightings {
-    meanings: String,
+    pub meanings: String,
+    /// What each role and schema is, under its oid and under its name. The `meanings` leave those out.
+    pub roster: BTreeMap<String, String>,
     pub relations: BTreeMap<u32, Sighting>,
 }
 
@@ -57,9 +59,11 @@ pub fn stamp(oids: &str) -> String {
 
 /// The part of a survey that gives the [`Sightings`].
 pub fn survey(oids: &str) -> String {
+    // Only its own session can name a temporary function, and none that has one shares results.
+    let code = CODE.replace("COUNTS", "NOT pg_is_other_temp_schema(pronamespace)");
     include_str!("sql/watched.sql")
         .replace("INCARNATION", INCARNATION)
-        .replace("SHARED", &[CODE, MEANINGS, MORE_MEANINGS].join(","))
+        .replace("SHARED", &[&code, MEANINGS, MORE_MEANINGS].join(","))
         .replace("KEYED", KEYED)
         .replace("DEFINING", &defining())
         .replace("WATCHED", oids)

@@ -19,6 +19,7 @@ mod pace;
 mod pieces;
 mod publisher;
 mod publishing;
+mod roster;
 mod rounds;
 mod rows;
 mod slot;

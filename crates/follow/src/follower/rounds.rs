@@ -27,6 +27,7 @@ use super::flush::FLUSH;
 use super::leaving::check_database;
 use super::merges::MergeLog;
 use super::publisher::publish_watched;
+use super::roster::Roster;
 use super::rows::{Misfit, Translator};
 use super::slot::{Slot, reopen};
 use super::start::{Bookmark, WRITE_PATIENCE, mark_lineage, promptly, slot_bytes};
@@ -89,6 +90,7 @@ pub struct Follower {
     checked: (Instant, Arc<Catalog>),
     next_probe: Instant,
     watch: Watch,
+    roster: Roster,
     /// Of a check that a probe has since found the catalog to agree with.
     stamp: Option<Stamp>,
     /// Whether the last step applied something, so that there may be more.
@@ -124,6 +126,7 @@ impl Follower {
             checked: (now, catalog),
             next_probe: now,
             watch: Watch::default(),
+            roster: Roster::default(),
             stamp: None,
             is_busy: false,
             are_readers_recalled: false,
@@ -362,10 +365,11 @@ impl Follower {
                 }
             }
             self.stamp = None;
-            let (probe, survey) = promptly(self.surveyor.survey(&names)).await?;
+            let (probe, mut survey) = promptly(self.surveyor.survey(&names)).await?;
             if probe.publication != self.publication {
                 return Err(SqlError::refused("the publication was altered or dropped"));
             }
+            self.roster.judge(&mut survey.watched, format!("{:x}", self.node.host.random()));
             if let Some(catalog) = self.reconcile(&catalog, &probe, &survey).await? {
                 return Ok((probe, catalog));
             }

@@ -1,5 +1,4 @@
--- The small catalogs that can change what any query means, or who may run it.
-(SELECT concat(count(*), '.', sum(hashtextextended(xmin::text, 0))) FROM pg_auth_members),
+-- The small catalogs that can change what any query means.
 (SELECT concat(count(*), '.', sum(hashtextextended(xmin::text, 0))) FROM pg_extension),
 (SELECT concat(count(*), '.', sum(hashtextextended(xmin::text, 0))) FROM pg_cast WHERE xmin <> 1),
 (SELECT sum(hashtextextended(xmin::text, 0)) FROM pg_aggregate WHERE xmin <> 1),

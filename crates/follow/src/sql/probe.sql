@@ -15,13 +15,14 @@ INCARNATION || '/' || md5(concat_ws('|',
          SELECT prrelid FROM pg_publication_rel WHERE prpubid = (SELECT oid FROM pg_publication WHERE pubname = $2))))),
     (SELECT concat(count(*), '.', sum(hashoidextended(oid, relnamespace::int8) # hashname(relname))) FROM pg_class
      WHERE relname = ANY($1) AND relpersistence <> 't'),
-    (SELECT concat(count(*), '.', sum(hashtextextended(xmin::text, 0))) FROM pg_namespace WHERE nspname NOT LIKE 'pg\_%'),
+    (SELECT concat(count(*), '.', sum(hashtextextended(xmin::text, 0))) FROM pg_namespace WHERE nspname NOT LIKE 'pg\_t%'),
     (SELECT sum(hashtextextended(xmin::text, 0)) FROM pg_type WHERE NOT pg_is_other_temp_schema(typnamespace)
      AND typname = ANY(ARRAY(SELECT typname FROM pg_type WHERE oid = ANY(ARRAY(SELECT enumtypid FROM pg_enum))))),
     (SELECT concat(count(*), '.', sum(hashtextextended(xmin::text, 0))) FROM pg_publication_rel),
     (SELECT concat(count(*), '.', sum(hashtextextended(xmin::text, 0))) FROM pg_db_role_setting),
     CASE WHEN pg_has_role('pg_read_all_settings', 'USAGE') THEN current_setting('session_preload_libraries') END,
-    (SELECT string_agg(concat(oid, rolname, rolsuper, rolinherit), ',' ORDER BY oid) FROM pg_roles),
+    (SELECT string_agg(concat(oid, rolname, rolsuper, rolinherit, rolbypassrls), ',' ORDER BY oid) FROM pg_roles),
+    (SELECT concat(count(*), '.', sum(hashtextextended(xmin::text, 0))) FROM pg_auth_members),
     -- A reload can change any session's settings.
     pg_conf_load_time(),
     WATCHED,

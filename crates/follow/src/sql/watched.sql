@@ -1,5 +1,12 @@
 -- A survey of the watched relations, as JSON.
-SELECT json_build_object('meanings', INCARNATION || md5(concat_ws('|', SHARED)), 'relations',
+SELECT json_build_object('meanings', INCARNATION || md5(concat_ws('|', SHARED)),
+    'roster', (SELECT coalesce(json_object_agg(key, description), '{}') FROM (
+            SELECT 'role', oid, rolname, concat(rolsuper, rolinherit, rolbypassrls,
+                (SELECT sum(hashtextextended(xmin::text, roleid::int8)) FROM pg_auth_members WHERE member = r.oid)) FROM pg_roles r
+            UNION ALL SELECT 'schema', oid, nspname, xmin::text FROM pg_namespace WHERE nspname NOT LIKE 'pg\_t%'
+        ) AS known (kind, oid, name, traits), concat_ws(' ', oid, traits, name) description,
+        unnest(ARRAY[concat(kind, oid), concat(kind, ' ', name)]) key WHERE WATCHED <> '{}'),
+    'relations',
     coalesce(json_object_agg(c.oid, json_build_object(
         'schema', nspname, 'name', relname, 'stamp', stamp, 'membership', member.oid::int8,
         'has_rows', relkind = 'r',

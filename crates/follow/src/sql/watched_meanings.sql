@@ -1,8 +1,6 @@
 -- What else can change a kept result, beyond what can change a native cache's.
-(SELECT sum(hashtextextended(concat(rolname, rolsuper, rolinherit, rolbypassrls), oid::int8)) FROM pg_roles),
 (SELECT concat(count(*), '.', sum(hashtextextended(xmin::text, 0))) FROM (
-    SELECT xmin FROM pg_namespace WHERE nspname NOT LIKE 'pg\_t%'
-    UNION ALL SELECT xmin FROM pg_enum
+    SELECT xmin FROM pg_enum
     UNION ALL SELECT xmin FROM pg_type WHERE oid >= 16384 AND typrelid = 0 AND typelem = 0
     UNION ALL SELECT xmin FROM pg_type
         WHERE typname = ANY(ARRAY(SELECT typname FROM pg_type WHERE oid = ANY(ARRAY(SELECT enumtypid FROM pg_enum))))
