@@ -39,9 +39,9 @@ impl Guard {
         Ok(Guard(connection))
     }
 
-    /// Runs `work`, which owns the group's connections, unless the guard fails first.
+    /// Runs `work`, unless the guard fails first. After an error, the group's connections must be closed.
     pub async fn during<T, E: From<SqlError>>(
-        mut self,
+        &mut self,
         work: impl Future<Output = Result<T, E>>,
     ) -> Result<T, E> {
         tokio::select! {

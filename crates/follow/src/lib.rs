@@ -43,6 +43,7 @@ use tributary_epoch::{CatalogError, Cluster, NodeId};
 use tributary_host::Host;
 use tributary_schema::{Catalog, Upstream};
 use tributary_shard::Shards;
+use tributary_upstream::Connection;
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 pub use admin::{follow, status, unfollow};
@@ -105,6 +106,11 @@ impl Follow {
         Follow(node)
     }
 
+    /// A connection of Tributary's own, to the server that the follower last read.
+    pub async fn open(&self) -> SqlResult<Connection> {
+        self.0.connect().await
+    }
+
     /// For deciding whether a cache may answer a read.
     pub fn freshness(&self) -> &Freshness {
         &self.0.freshness
@@ -112,6 +118,16 @@ impl Follow {
 }
 
 impl Node {
+    /// To the server that the follower last read.
+    async fn connect(&self) -> SqlResult<Connection> {
+        let upstream = upstream_of(&self.cluster.catalog())?.clone();
+        let mut connection = Connection::open(&upstream.server).await?;
+        if follower::promptly(connection.incarnation()).await? != upstream.incarnation() {
+            return Err(SqlError::refused("the address no longer leads to the same server"));
+        }
+        Ok(connection)
+    }
+
     async fn report_of(&self, follower: Option<NodeId>) -> Option<messages::Report> {
         let address = self.cluster.membership().address(follower?)?.clone();
         self.host.call(&address, messages::AskReport, REPORT_PATIENCE).await.ok()

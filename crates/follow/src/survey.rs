@@ -90,7 +90,8 @@ pub struct Surveyor {
 impl Surveyor {
     pub async fn new(mut connection: Connection, publication: &str) -> SqlResult<Surveyor> {
         let probe = PROBE.replace("INCARNATION", INCARNATION);
-        let probe = probe.replace("CODE", &CODE.replace("COUNTS", "true")).replace("MEANINGS", MEANINGS);
+        let probe =
+            probe.replace("CODE", &CODE.replace("COUNTS", "true")).replace("MEANINGS", MEANINGS);
         let (probe, watched) =
             (probe.replace("WATCHED", &watchlist::stamp("$3")), watchlist::survey("$3"));
         let definitions = DEFINITIONS

@@ -53,8 +53,11 @@ fn defining() -> String {
 /// The part of a probe that covers the relations in the array `oids`.
 pub fn stamp(oids: &str) -> String {
     let sum = "SELECT concat(count(*), '.', sum(hashtextextended(writer::text, 0)))";
-    format!("CASE WHEN WATCHED <> '{{}}' THEN concat_ws('|', ({sum} FROM {}), {MORE_MEANINGS}) END", defining())
-        .replace("WATCHED", oids)
+    format!(
+        "CASE WHEN WATCHED <> '{{}}' THEN concat_ws('|', ({sum} FROM {}), {MORE_MEANINGS}) END",
+        defining()
+    )
+    .replace("WATCHED", oids)
 }
 
 /// The part of a survey that gives the [`Sightings`].

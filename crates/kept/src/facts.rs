@@ -75,7 +75,7 @@ impl Relation {
 
 impl Facts {
     /// For [`FACTS`], as text.
-    pub fn arguments(census: &Census, columns: &BTreeSet<u32>) -> Vec<String> {
+    pub fn arguments(census: &Census, columns: &BTreeSet<u32>, role: &str) -> Vec<String> {
         let Census { relations, functions, operators, types, given_types, parsed_types, .. } =
             census;
         let lists = [relations, functions, operators, types, given_types, parsed_types, columns];
@@ -83,7 +83,7 @@ impl Facts {
             census.readers.iter().map(|(role, it, column)| format!("{role} {it} {column}")),
         );
         let readers = format!("{{{}}}", readers.join(","));
-        lists.iter().map(|list| format!("{list:?}")).chain([readers]).collect()
+        lists.iter().map(|list| format!("{list:?}")).chain([readers, role.into()]).collect()
     }
 
     /// The tables that hold the rows of one that the query names.

@@ -1,6 +1,6 @@
--- What the catalogs say of the things that a query names, as JSON. It runs in the client's session.
+-- What the catalogs say of the things that a query names, as JSON. It runs on Tributary's own connection.
 -- It takes the relations, functions, operators, types, types of given values, types that are cast to by way of
--- text, the numbers of the columns that matter apart from keys, and each reader with its relation and column.
+-- text, the numbers of the columns that matter apart from keys, each reader with its relation and column, and the session's role.
 WITH RECURSIVE
 family (root, member) AS (
     SELECT r, r FROM unnest($1::oid[]) r
@@ -62,9 +62,9 @@ doubts (why) AS (
     SELECT 'the database is not in UTF-8' WHERE getdatabaseencoding() <> 'UTF8')
 SELECT json_build_object(
     'doubt', (SELECT min(why) FROM doubts),
-    'is_permitted', NOT EXISTS (SELECT FROM called WHERE NOT has_function_privilege(oid, 'EXECUTE')) AND NOT EXISTS (
+    'is_permitted', NOT EXISTS (SELECT FROM called WHERE NOT has_function_privilege($9::name, oid, 'EXECUTE')) AND NOT EXISTS (
         SELECT FROM unnest($8::oidvector[]) it,
-            LATERAL (SELECT CASE it[0] WHEN 0 THEN current_user ELSE pg_get_userbyid(it[0]) END) its (reader)
+            LATERAL (SELECT CASE it[0] WHEN 0 THEN $9::name ELSE pg_get_userbyid(it[0]) END) its (reader)
         WHERE CASE it[2]
             WHEN 0 THEN has_any_column_privilege(reader, it[1], 'SELECT')
             WHEN 7 THEN (SELECT bool_and(has_column_privilege(reader, attrelid, attnum, 'SELECT')) FROM pg_attribute
@@ -75,7 +75,7 @@ SELECT json_build_object(
         'name', format('%s.%I', relnamespace::regnamespace, relname),
         'has_rows', relkind NOT IN ('v', 'p'),
         'is_ordinary', c.oid >= 16384 AND relkind IN ('r', 'v', 'p') AND relpersistence = 'p',
-        'may_read', has_table_privilege(c.oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE'),
+        'may_read', has_table_privilege($9::name, c.oid, 'SELECT') AND has_schema_privilege($9::name, relnamespace, 'USAGE'),
         'has_false_nulls', relreplident = 'f' AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND atthasmissing),
         'has_policies', relrowsecurity,
         'bytes', pg_relation_size(c.oid),

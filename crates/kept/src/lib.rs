@@ -6,13 +6,14 @@
 //!  for each commit        the follower's bulletin ──> the store <── the gateway's reads
 //! ```
 //!
-//! It speaks to no PostgreSQL itself. The gateway puts its questions, on a client's own connection, so that
+//! The gateway puts most of its questions, on a client's own connection, so that
 //! no rule of PostgreSQL's about names, rights or values is repeated here.
 //!
 //! Invariant: a result is given out only while the follower waits for this node to hear of each commit.
 
 mod allowance;
 mod census;
+mod clerk;
 mod facts;
 mod landmark;
 mod pins;
@@ -37,7 +38,7 @@ use tributary_host::{Counter, Gauge, Host};
 use tributary_schema::Watchlist;
 
 pub use self::allowance::Allowance;
-pub use self::facts::{FACTS, SECRETS};
+pub use self::facts::SECRETS;
 pub use self::landmark::{HIDDEN, LANDMARK, Landmark};
 pub use self::recipe::{Findings, Recipe, Study};
 pub use self::rest::Rebuffs;
@@ -116,11 +117,16 @@ impl Keeper {
             account: Box::new(account),
             metrics,
         });
-        let listener = keeper.clone();
+        let (listener, answerer) = (keeper.clone(), host.clone());
         host.spawn(async move {
             let listen =
                 follow.freshness().listen(|bulletin, until| listener.hear(bulletin, until));
-            tokio::join!(listen, have_watched(&follow, wishes), listener.review(&cluster, &follow));
+            tokio::join!(
+                listen,
+                have_watched(&follow, wishes),
+                listener.review(&cluster, &follow),
+                clerk::answer_peers(&answerer, &cluster, &follow)
+            );
         });
         keeper
     }

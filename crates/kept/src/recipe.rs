@@ -9,10 +9,12 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use tributary_follow::Sign;
+use tributary_follow::{Follow, Sign};
 use tributary_upstream::{Rows, identifier, literal};
+use tributary_value::SqlResult;
 
 use crate::census::Census;
+use crate::clerk;
 use crate::facts::Facts;
 use crate::pins::{Boundary, Pin, Place, Scans, Values};
 use crate::steps::{Ground, MAX_ROWS, Step, sources};
@@ -105,12 +107,16 @@ impl<'t> Study<'t> {
         Ok(Study { query, census })
     }
 
-    /// For [`FACTS`](crate::FACTS).
-    pub fn arguments(&self) -> Vec<String> {
+    /// Has its facts looked up, for a session of this `role`. `None` if there was no answer in time.
+    pub async fn ask_facts(&self, follow: &Follow, role: &str) -> Option<SqlResult<String>> {
         let Scans { pins, boundaries, .. } = Scans::of(&self.query);
         let pinned = pins.iter().flat_map(|pin| pin.joined().iter().chain([&pin.place]));
         let places = pinned.chain(boundaries.iter().map(|it| &it.place));
-        Facts::arguments(&self.census, &places.map(|it| it.column).collect())
+        clerk::ask(
+            follow,
+            Facts::arguments(&self.census, &places.map(|it| it.column).collect(), role),
+        )
+        .await
     }
 
     /// From the one value that is the `answer` to that.

@@ -17,8 +17,8 @@ use tokio::time::{Instant, sleep, timeout};
 use tributary_epoch::Epoch;
 use tributary_host::{Bug, Responder};
 use tributary_schema::Catalog;
-use tributary_upstream::{Connection, Lsn};
-use tributary_value::{SqlError, SqlResult};
+use tributary_upstream::Lsn;
+use tributary_value::SqlResult;
 
 use super::backlog::{Cut, FLUSHING};
 use super::flush::FLUSH;
@@ -26,9 +26,9 @@ use super::herald::Herald;
 use super::start::promptly;
 use super::stream::{MAX_CHANGES, Transaction};
 use super::watch::{Checked, Watch};
+use crate::Node;
 use crate::messages::{Announcement, Glance};
 use crate::signs::Imprint;
-use crate::{Node, upstream_of};
 
 /// Each node asks one at a time.
 const MAX_WAITING: usize = 1 << 12;
@@ -115,23 +115,13 @@ pub async fn announce(node: Arc<Node>, ledger: Arc<Ledger>) {
     }
 }
 
-async fn connect(node: &Node) -> SqlResult<Connection> {
-    let upstream = upstream_of(&node.cluster.catalog())?.clone();
-    let mut connection = Connection::open(&upstream.server).await?;
-    if promptly(connection.incarnation()).await? != upstream.incarnation() {
-        return Err(SqlError::refused("the address no longer leads to the same server"));
-    }
-    Ok(connection)
-}
-
 async fn answer(
     node: &Node,
     ledger: &Ledger,
     mut inbox: mpsc::Receiver<Responder<Glance>>,
 ) -> SqlResult<Infallible> {
-    let mut connection = connect(node).await?;
-    let (mut watch, mut passed, mut stamped) =
-        (Watch::default(), None, (None, Instant::now()));
+    let mut connection = node.connect().await?;
+    let (mut watch, mut passed, mut stamped) = (Watch::default(), None, (None, Instant::now()));
     loop {
         let mut askers = Vec::new();
         if inbox.recv_many(&mut askers, MAX_WAITING).await == 0 {

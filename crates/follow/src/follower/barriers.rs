@@ -101,7 +101,8 @@ impl Barriers {
 
     /// `epoch` shows all that PostgreSQL did by `reached`.
     pub fn answer(&mut self, reached: Instant, epoch: Epoch) {
-        while let Some((_, barrier)) = self.waiting.pop_front_if(|(arrived, _)| *arrived < reached) {
+        while let Some((_, barrier)) = self.waiting.pop_front_if(|(arrived, _)| *arrived < reached)
+        {
             barrier.reply(epoch);
         }
     }

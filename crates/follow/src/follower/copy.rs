@@ -20,13 +20,14 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 use tributary_schema::{Table, TableId};
 use tributary_shard::{Op, Verb};
 use tributary_upstream::Snapshot;
 
 use super::Task;
+use super::crews::Crews;
 use super::load::write_visibly;
 use super::pieces::{Loaded, Reader};
 use super::rows::Misfit;
@@ -50,19 +51,18 @@ pub struct Copy {
 pub type CopyResult = (TableId, Result<Loaded, Misfit>);
 
 impl Copy {
-    /// It reads only while it has one of the `turns`.
     pub fn start(
         node: &Arc<Node>,
         reader: Reader,
         earlier: Snapshot,
-        turns: Arc<Semaphore>,
+        crews: Arc<Crews>,
         done: mpsc::UnboundedSender<CopyResult>,
     ) -> Copy {
         let spool = Arc::new(Mutex::new(Spool::new(node.spools.clone())));
         let id = reader.table.id;
         let (on, filling, has_begun) = (node.clone(), spool.clone(), reader.has_begun.clone());
         let load = async move {
-            let loaded = reader.run(&turns).await?;
+            let loaded = reader.run(&crews).await?;
             // Here it holds up no other table.
             replay(&on, loaded.snapshot.as_ref(), || filling.lock().pop_full()).await?;
             Ok(Loaded { at: Instant::now(), ..loaded })
@@ -83,12 +83,23 @@ impl Copy {
             loop {
                 sleep(CALM).await;
                 if !replay(&on, None, || filling.lock().pop_full()).await? {
-                    return Ok(Loaded { snapshot: None, at: Instant::now(), membership, is_marked: true });
+                    return Ok(Loaded {
+                        snapshot: None,
+                        at: Instant::now(),
+                        membership,
+                        is_marked: true,
+                    });
                 }
             }
         };
         let task = node.host.spawn(async move { _ = done.send((id, load.await)) });
-        Copy { earlier: None, has_begun: Arc::new(true.into()), spool, loaded: None, _task: Task(task) }
+        Copy {
+            earlier: None,
+            has_begun: Arc::new(true.into()),
+            spool,
+            loaded: None,
+            _task: Task(task),
+        }
     }
 
     /// For a transaction that some cut shows, as will any snapshot that is yet to be taken.

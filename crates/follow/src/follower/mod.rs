@@ -8,6 +8,7 @@ mod announcer;
 mod backlog;
 mod barriers;
 mod copy;
+mod crews;
 mod flush;
 mod herald;
 mod labels;
@@ -46,7 +47,7 @@ use tributary_upstream::Connection;
 use tributary_value::{SqlError, SqlState};
 
 pub(crate) use self::publishing::outlast_clients;
-pub(crate) use self::start::{drop_slot, free_slot};
+pub(crate) use self::start::{drop_slot, free_slot, promptly};
 use crate::freshness::{Balance, LEASE, Scales};
 use crate::messages::{AskMerges, AskReport, Barrier, Glance, Listen, Report, Savings, Traffic};
 use crate::{Follow, Node, catalog, failover, follower_of, until_following, upstream_mut};

@@ -16,19 +16,18 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 use tributary_schema::{Attribute, Followed, Relation, Table};
 use tributary_upstream::{Connection, Rows, Snapshot, copied_fields, identifier, literal};
 use tributary_value::{Row, SqlError, SqlResult, SqlState, Value, row};
 
+use super::crews::Crews;
 use super::labels;
 use super::load::{BATCH_ROWS, Load};
 use super::publishing::await_stream;
 use super::rows::Misfit;
 use super::start::mark_stream;
 use crate::automatic::price_of_copy;
-use crate::guard::{self, Guard};
 use crate::holding::{Decoder, Holding};
 use crate::messages::Progress;
 use crate::survey::Surveyor;
@@ -116,11 +115,6 @@ struct Place {
     key: Vec<usize>,
 }
 
-/// Tells the connections of one follower's copies from an earlier one's.
-pub fn session_prefix(slot: &str, term: u64) -> String {
-    format!("{slot} {term:x} ")
-}
-
 impl Reader {
     /// With its `membership`, if the stream is known to carry the table.
     pub fn new(node: Arc<Node>, table: Arc<Table>, membership: Option<u32>) -> Reader {
@@ -143,13 +137,12 @@ impl Reader {
     }
 
     /// Returns once every row is in the shards.
-    pub async fn run(mut self, turns: &Semaphore) -> Result<Loaded, Misfit> {
+    pub async fn run(mut self, crews: &Crews) -> Result<Loaded, Misfit> {
         let (mut pause, mut outdated) = (PAUSE, 0);
+        let node = self.node.clone();
         loop {
-            let attempt = async {
-                let _turn = turns.acquire().await;
-                self.attempt().await
-            };
+            let attempt =
+                crews.employ(&node, async |holder, surveyor| self.attempt(holder, surveyor).await);
             match attempt.await {
                 Ok(()) => break,
                 Err(Halt::Upstream(error)) if self.is_passing(&error) => outdated = 0,
@@ -189,31 +182,19 @@ impl Reader {
         self.node.desk.report.lock().copies.insert(self.table.name.clone(), progress);
     }
 
-    async fn attempt(&mut self) -> Result<(), Halt> {
-        let upstream = upstream_of(&self.node.cluster.catalog())?.clone();
-        let (slot, number) = (self.slot.clone(), self.node.host.random() as u32);
-        let group = format!("{}{number:x}", session_prefix(&slot, upstream.term));
-        let join = async || {
-            let mut connection = guard::join(&upstream.server, &group).await?;
-            if connection.incarnation().await? != upstream.incarnation() {
-                return Err(SqlError::refused("the address no longer leads to the same server"));
-            }
-            Ok(connection)
-        };
-        let mut holder = join().await?;
-        let guard = Guard::post(&upstream.server, &group).await?;
-        let work = async {
-            let mut surveyor = Surveyor::new(join().await?, &slot).await?;
-            // A session's first look is slow, so it is not left to be made under a lock.
-            let published = self.look(&mut surveyor).await?.membership;
-            if self.membership.is_none() {
-                self.membership = Some(self.publish(&mut surveyor, published).await?);
-            }
-            while !self.read_piece(&mut holder, &mut surveyor).await? {}
-            self.is_marked = mark_stream(&mut holder, &slot).await?;
-            Ok(())
-        };
-        guard.during(work).await
+    async fn attempt(
+        &mut self,
+        holder: &mut Connection,
+        surveyor: &mut Surveyor,
+    ) -> Result<(), Halt> {
+        // A session's first look is slow, so it is not left to be made under a lock.
+        let published = self.look(surveyor).await?.membership;
+        if self.membership.is_none() {
+            self.membership = Some(self.publish(surveyor, published).await?);
+        }
+        while !self.read_piece(holder, surveyor).await? {}
+        self.is_marked = mark_stream(holder, &self.slot).await?;
+        Ok(())
     }
 
     async fn publish(

@@ -47,7 +47,8 @@ mod tests {
         let (mut roster, mut count) = (Roster::default(), 0);
         let mut judge = |rest: &str, all: &[(&str, &str)]| {
             let roster_now = all.iter().map(|it| (it.0.into(), it.1.into())).collect();
-            let mut survey = Sightings { meanings: rest.into(), roster: roster_now, ..Default::default() };
+            let mut survey =
+                Sightings { meanings: rest.into(), roster: roster_now, ..Default::default() };
             count += 1;
             roster.judge(&mut survey, count.to_string());
             survey.meanings

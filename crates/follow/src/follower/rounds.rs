@@ -238,7 +238,8 @@ impl Follower {
         let must_probe = self.barriers.need() == Need::Everything || asked >= self.next_probe;
         self.barriers.note_round();
         if !must_probe && self.reconciled == Some(catalog.version) {
-            let Checked { cut, flushed, stamp } = self.watch.check(&mut self.surveyor.connection, &catalog).await?;
+            let Checked { cut, flushed, stamp } =
+                self.watch.check(&mut self.surveyor.connection, &catalog).await?;
             if self.stamp.as_ref() == Some(&stamp) {
                 self.end_round(cut, flushed, catalog);
                 return Ok(());
@@ -313,6 +314,7 @@ impl Follower {
 
     async fn do_chores(&mut self) -> SqlResult<()> {
         self.next_chores = Instant::now() + CHORES;
+        self.tables.crews.dismiss_idle();
         promptly(check_database(&mut self.surveyor.connection)).await?;
         if self.store_position().await? {
             let connection = &mut self.surveyor.connection;

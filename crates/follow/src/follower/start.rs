@@ -25,8 +25,8 @@ use tributary_upstream::{Commit, Connection, Lsn, Replication};
 use tributary_value::{Expr, Row, SqlError, SqlResult, SqlState, Value};
 
 use super::backlog::{Held, Mark};
+use super::crews::session_prefix;
 use super::flush::FLUSH;
-use super::pieces::session_prefix;
 use super::publishing::outlast_transactions;
 use super::rounds::Follower;
 use super::slot::reopen;

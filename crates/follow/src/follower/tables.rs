@@ -6,12 +6,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tributary_schema::{Catalog, Followed, Relation, TableId, Upstream};
 use tributary_value::SqlResult;
 
 use super::copy::{Copy, CopyResult};
+use super::crews::Crews;
 use super::laggards::Laggards;
 use super::pieces::Reader;
 use super::transitions::Transitions;
@@ -24,8 +25,8 @@ use crate::{Node, upstream_of};
 const SETBACK: Duration = Duration::from_secs(1);
 /// Each attempt reads the whole table, so a hopeless one must be rare.
 const LONGEST_SETBACK: Duration = Duration::from_secs(300);
-/// Each copy that is reading takes three of PostgreSQL's connections.
-const COPIES_AT_ONCE: usize = 3;
+/// A copy that has been read waits this long for the others, since each new catalog costs a survey and vettings.
+const GATHERING: Duration = Duration::from_millis(500);
 
 pub struct Tables {
     pub findings: Findings,
@@ -33,7 +34,7 @@ pub struct Tables {
     pub outcomes: (mpsc::UnboundedSender<CopyResult>, mpsc::UnboundedReceiver<CopyResult>),
     pub transitions: Transitions,
     pub laggards: Laggards,
-    turns: Arc<Semaphore>,
+    pub crews: Arc<Crews>,
     setbacks_end: Instant,
     next_setback: Duration,
 }
@@ -67,7 +68,7 @@ impl Tables {
             outcomes: mpsc::unbounded_channel(),
             transitions: Transitions::default(),
             laggards: Laggards::default(),
-            turns: Arc::new(Semaphore::new(COPIES_AT_ONCE)),
+            crews: Arc::new(Crews::new()),
             setbacks_end: Instant::now(),
             next_setback: SETBACK,
         }
@@ -99,7 +100,10 @@ impl Tables {
 
     /// The copies whose snapshots the stream has passed, each with its membership of the publication.
     pub fn caught_up(&self, reached: Instant) -> impl Iterator<Item = (TableId, u32)> {
-        self.copies.iter().filter_map(move |(id, copy)| {
+        let mut loaded = self.copies.values().map(|it| it.loaded.as_ref().map(|it| it.at));
+        let are_due = loaded.clone().all(|at| at.is_some_and(|at| at < reached))
+            || loaded.any(|at| at.is_some_and(|at| at + GATHERING < reached));
+        self.copies.iter().filter(move |_| are_due).filter_map(move |(id, copy)| {
             let loaded = copy.loaded.as_ref().filter(|loaded| loaded.at < reached)?;
             Some((*id, loaded.membership))
         })
@@ -108,17 +112,24 @@ impl Tables {
     /// Takes the table of this `oid` out of use at the next round, unless that would spare no other. Returns whether it has.
     pub fn detach(&mut self, node: &Arc<Node>, upstream: &Upstream, oid: u32) -> bool {
         let table = upstream.tables.values().find(|it| it.relation.oid == oid && it.is_copied);
-        let Some((table, membership)) = table.zip(table.and_then(|it| it.relation.membership)) else {
+        let Some((table, membership)) = table.zip(table.and_then(|it| it.relation.membership))
+        else {
             return false;
         };
         let name = &table.relation.name;
-        if !upstream.watched.may_have_results() && upstream.caches.values().all(|it| it.tables.contains(name)) {
+        if !upstream.watched.may_have_results()
+            && upstream.caches.values().all(|it| it.tables.contains(name))
+        {
             return false;
         }
-        tracing::warn!(table = name, "the table changes faster than it can be followed; its caches wait until it is calmer");
+        tracing::warn!(
+            table = name,
+            "the table changes faster than it can be followed; its caches wait until it is calmer"
+        );
         node.desk.report.lock().copies.insert(name.clone(), Progress::Detached);
         self.findings.detached.insert(table.id);
-        self.copies.insert(table.id, Copy::detach(node, (table.id, membership), self.outcomes.0.clone()));
+        self.copies
+            .insert(table.id, Copy::detach(node, (table.id, membership), self.outcomes.0.clone()));
         true
     }
 
@@ -150,7 +161,7 @@ impl Tables {
                 let table = catalog.tables[&followed.id].clone();
                 let streamed = old.tables.get(name).and_then(|it| still_streamed(it, followed));
                 let reader = Reader::new(node.clone(), table, streamed);
-                let copy = Copy::start(node, reader, snapshot, self.turns.clone(), done);
+                let copy = Copy::start(node, reader, snapshot, self.crews.clone(), done);
                 self.copies.insert(followed.id, copy);
             }
         }

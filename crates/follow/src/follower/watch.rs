@@ -150,7 +150,8 @@ impl Watch {
 fn is_news_due(holders: &str, snapshot: &Snapshot) -> bool {
     let mut have_ended = BTreeMap::new();
     for (holder, xid) in holders.split(' ').filter_map(|it| it.split_once('=')) {
-        *have_ended.entry(holder).or_insert(true) &= xid.parse().map_or(true, |it| snapshot.shows(it));
+        *have_ended.entry(holder).or_insert(true) &=
+            xid.parse().map_or(true, |it| snapshot.shows(it));
     }
     have_ended.into_values().any(|it| it)
 }

@@ -295,7 +295,8 @@ impl Freshness {
         Some(epoch)
     }
 
-    pub(crate) async fn ask_follower<R: Request>(
+    /// `None` if it does not answer in time, or is replaced meanwhile.
+    pub async fn ask_follower<R: Request>(
         &self,
         request: R,
         patience: Duration,

@@ -4,7 +4,7 @@
 //! could put another under its name.
 
 use bytes::BytesMut;
-use tributary_kept::{FACTS, HIDDEN};
+use tributary_kept::HIDDEN;
 use tributary_upstream::put_message;
 
 use super::Conversation;
@@ -115,11 +115,6 @@ impl Conversation {
     /// Adds them once.
     pub fn take_bearings(&mut self) {
         put_own_query(&mut self.to_send, BEARINGS.as_bytes(), &[]);
-    }
-
-    /// The same for [`FACTS`].
-    pub fn ask_facts(&mut self, arguments: &[String]) {
-        put_own_query(&mut self.to_send, FACTS.as_bytes(), arguments);
     }
 
     /// The same for [`HIDDEN`].

@@ -9,6 +9,7 @@ use tributary_kept::{SECRETS, Shape, Study, Verdict};
 use tributary_scan::Lifted;
 use tributary_schema::Watchlist;
 use tributary_upstream::{Message, put_message};
+use tributary_value::SqlState;
 
 use super::Keepable;
 use super::aside::Failure;
@@ -78,6 +79,7 @@ impl<C: Client> RelayedSession<'_, C> {
         }
         let opening = self.open_aside();
         self.talk.take_bearings();
+        put_own_statement(&mut self.talk.to_send, b"SELECT CURRENT_USER");
         SHOW_TREES.iter().for_each(|it| put_own_statement(&mut self.talk.to_send, it.as_bytes()));
         put_own_definition(&mut self.talk.to_send, &definition, None);
         put_own_statement(&mut self.talk.to_send, HIDE_TREES.as_bytes());
@@ -87,6 +89,7 @@ impl<C: Client> RelayedSession<'_, C> {
             Err(failure) => return Ok(failed(failure)),
         };
         let is_steady = self.check_bearings(&replies.next(), landmark).is_some();
+        let role = replies.next_rows().and_then(|mut rows| rows.pop()?.pop()?).or_relay()?;
         replies.skip(SHOW_TREES.len());
         let replies = replies.next();
         self.keeper().allowance.spend(replies.iter().map(|it| it.body.len()).sum());
@@ -94,9 +97,12 @@ impl<C: Client> RelayedSession<'_, C> {
             return Ok(Verdict::Refuse("PostgreSQL did not show one tree for it".into()));
         };
         let recipe = match Study::of(&tree, &types) {
-            Ok(study) => match self.ask_facts(&study.arguments()).await? {
-                Ok(facts) => study.recipe(&facts),
-                Err(failure) => return Ok(failed(failure)),
+            Ok(study) => match study.ask_facts(self.follow(), &role).await {
+                Some(Ok(facts)) => study.recipe(&facts),
+                Some(Err(error)) if error.state == SqlState::INSUFFICIENT_PRIVILEGE => {
+                    Err(error.message)
+                }
+                _ => return Ok(Verdict::Unknown),
             },
             Err(why) => Err(why),
         };
@@ -120,17 +126,6 @@ impl<C: Client> RelayedSession<'_, C> {
         };
         replies.skip(settings);
         Ok(Ok(replies.next_rows().or_relay()?.into_iter().flatten().flatten().next()))
-    }
-
-    async fn ask_facts(&mut self, arguments: &[String]) -> Attempt<Result<String, Failure>> {
-        let opening = self.open_aside() + self.turn_to_catalogs();
-        self.talk.ask_facts(arguments);
-        match self.close_aside(opening, &[]).await? {
-            Ok(mut replies) => {
-                replies.next_rows().and_then(|mut rows| rows.pop()?.pop()?).map(Ok).or_relay()
-            }
-            Err(failure) => Ok(Err(failure)),
-        }
     }
 
     /// Fails unless a statement that was prepared earlier means what its text would now. PostgreSQL keeps the
