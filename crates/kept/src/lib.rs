@@ -27,6 +27,8 @@ mod tree;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::RwLock;
@@ -60,6 +62,8 @@ const REVIEW_PERIOD: Duration = Duration::from_secs(1);
 const GROWTH: usize = 50;
 /// That number falls by one part in so many at each review, so that results which keep ending are no growth.
 const FORGETTING: usize = 200;
+/// Native caches are coming while two reviews find one part in so many more of them.
+const CACHES_GROWTH: usize = 10;
 
 /// One node's kept results.
 pub struct Keeper {
@@ -72,6 +76,7 @@ pub struct Keeper {
     /// With the time until which it may be used.
     store: RwLock<(Store, Instant)>,
     sightings: Sightings,
+    are_caches_coming: AtomicBool,
     wanted: mpsc::Sender<u32>,
     /// Is told how much memory all this takes.
     account: Box<dyn Fn(usize) + Send + Sync>,
@@ -113,6 +118,7 @@ impl Keeper {
             largest_reply: MAX_REPLY_BYTES.min(room / 16),
             store: RwLock::new((Store::new(room - for_shapes - for_sightings), Instant::now())),
             sightings: Sightings::new(for_sightings),
+            are_caches_coming: false.into(),
             wanted,
             account: Box::new(account),
             metrics,
@@ -141,7 +147,7 @@ impl Keeper {
     /// Frees what a migration has outdated, and tells the follower what has been saved. It never ends.
     async fn review(&self, cluster: &Cluster, follow: &Follow) {
         _ = cluster.watch_schema().wait_for(|it| it.catalog.upstream.is_some()).await;
-        let mut most = 0;
+        let (mut most, mut caches) = (0, [0; 2]);
         loop {
             sleep(REVIEW_PERIOD).await;
             let (catalog, none) = (cluster.catalog(), Watchlist::default());
@@ -150,7 +156,13 @@ impl Keeper {
             self.store.write().0.keep_only(&standing);
             self.report(&self.store.read().0);
             let count = self.store.read().0.len() + standing.len();
-            follow.freshness().set_growing(count > most + most / GROWTH);
+            // They are made once a second too, so one review may find none.
+            caches.rotate_left(1);
+            let now = catalog.upstream.as_ref().map_or(0, |it| it.caches.len());
+            let before = std::mem::replace(&mut caches[1], now);
+            let are_caches_coming = now > before + before / CACHES_GROWTH;
+            self.are_caches_coming.store(are_caches_coming, Relaxed);
+            follow.freshness().set_growing(are_caches_coming || count > most + most / GROWTH);
             most = count.max(most - most / FORGETTING);
             follow.report_savings(savings).await;
         }
@@ -188,6 +200,11 @@ impl Keeper {
     /// The same for a hit.
     pub fn has_result(&self, asked: u64) -> bool {
         self.store.read().0.has(asked)
+    }
+
+    /// Whether native caches are growing in number. Most results that were filled meanwhile would never be read.
+    pub fn are_caches_coming(&self) -> bool {
+        self.are_caches_coming.load(Relaxed)
     }
 
     /// Records what came of a study that began under `list`, and asks for its relations to be watched

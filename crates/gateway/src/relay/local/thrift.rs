@@ -93,13 +93,17 @@ impl<C: Client> RelayedSession<'_, C> {
         let (shared, block, cached) = (self.shared(), &self.reader.block, route.cached.as_ref());
         let is_cheap = || price_of(route, route.account(shared)) < COSTLY;
         let is_spared = || !route.is_asked_for() && is_cheap();
-        let is_hit =
-            || cached.is_some() || asked.is_some_and(|it| shared.relaying.keeper.has_result(it));
+        let keeper = &shared.relaying.keeper;
+        let needs_no_fill = || {
+            cached.is_some()
+                || keeper.are_caches_coming()
+                || asked.is_some_and(|it| keeper.has_result(it))
+        };
         let is_unpaying =
             || block.is_left && is_cheap() || route.account(shared).is_cheaper_than_locking();
         let waste = match self.freshness().service() {
             Service::Resting if is_spared() => Waste::Resting,
-            Service::Warming if is_spared() && is_hit() => Waste::Warming,
+            Service::Warming if is_spared() && needs_no_fill() => Waste::Warming,
             _ if self.talk.in_upstream_block() && block.opener.is_none() && is_unpaying() => {
                 Waste::Locks
             }
