@@ -47,7 +47,7 @@ pub enum Need {
     Renewal,
     /// At once, the rows and definitions of the followed tables, and who may read them. It gives no lease.
     Tables,
-    /// At once, and whatever else in PostgreSQL's catalogs could change an answer.
+    /// At once, and by a probe, which reads all of PostgreSQL's definitions.
     Everything,
 }
 
