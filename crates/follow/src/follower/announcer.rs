@@ -13,17 +13,16 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 use tributary_epoch::Epoch;
 use tributary_host::{Bug, Responder};
 use tributary_schema::Catalog;
 use tributary_upstream::Lsn;
 use tributary_value::SqlResult;
 
-use super::backlog::{Cut, FLUSHING};
-use super::flush::FLUSH;
+use super::backlog::Cut;
+use super::flush::Flusher;
 use super::herald::Herald;
-use super::start::promptly;
 use super::stream::{MAX_CHANGES, Transaction};
 use super::watch::{Checked, Watch};
 use crate::Node;
@@ -39,6 +38,7 @@ const RETRY: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct Ledger {
     pub herald: Herald,
+    pub flusher: Flusher,
     received: watch::Sender<Lsn>,
     /// For each table, by oid, the end of the last commit that changed it.
     changed: Mutex<BTreeMap<u32, Lsn>>,
@@ -134,8 +134,12 @@ async fn answer(
             stamped = (Some(stamp), Instant::now());
         }
         if passed.as_ref() != Some(&cut.snapshot) {
-            if !cut.is_flushed && timeout(FLUSHING, ledger.until_passed(&cut)).await.is_err() {
-                promptly(connection.query(FLUSH)).await?;
+            if let Some(unflushed) = cut.unflushed
+                && timeout_at(ledger.flusher.due(unflushed), ledger.until_passed(&cut))
+                    .await
+                    .is_err()
+            {
+                ledger.flusher.flush(&mut connection).await?;
             }
             ledger.until_passed(&cut).await;
         }

@@ -17,6 +17,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use tributary_upstream::{Commit, Lsn, Snapshot};
 
+use super::flush::Unflushed;
 use super::laggards::Waiting;
 use super::stream::{MAX_BYTES, MAX_CHANGES, Transaction};
 use crate::freshness::LEASE;
@@ -29,8 +30,6 @@ const WRITE: Size = Size { changes: MAX_CHANGES + BATCH.changes, bytes: MAX_BYTE
 const GRACE: Duration = Duration::from_millis(100);
 /// Beyond this many, every other cut is forgotten.
 const MAX_CUTS: usize = 1024;
-/// How long PostgreSQL is given to flush its log by itself.
-pub const FLUSHING: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Default)]
 struct Size {
@@ -52,10 +51,18 @@ pub struct Cut {
     pub snapshot: Snapshot,
     /// It shows no commit beyond this.
     pub end: Lsn,
-    /// Whether the stream can come that far.
-    pub is_flushed: bool,
+    /// Unless the stream can come that far.
+    pub unflushed: Option<Unflushed>,
     /// It shows all that PostgreSQL did by then.
     pub asked: Instant,
+}
+
+impl Cut {
+    pub fn new(snapshot: Snapshot, [end, flushed]: [Lsn; 2], asked: Instant) -> Cut {
+        let unflushed =
+            (flushed < end).then_some(Unflushed { since: asked, may_have_writers: true });
+        Cut { snapshot, end, unflushed, asked }
+    }
 }
 
 /// How much of the stream is applied: all up to `lsn`, but for the transactions that are held.
@@ -177,11 +184,11 @@ impl Backlog {
         }
     }
 
-    /// The stream carries only what is flushed. This is the cut that waits for that, and until when.
-    pub fn unflushed(&mut self) -> Option<(Instant, &mut Cut)> {
+    /// The stream carries only what is flushed. This is the cut that waits for that.
+    pub fn unflushed(&mut self) -> Option<&mut Cut> {
         let received = self.received();
         let next = self.cuts.iter_mut().find(|cut| cut.end > received);
-        next.filter(|cut| !cut.is_flushed).map(|cut| (cut.asked + FLUSHING, cut))
+        next.filter(|cut| cut.unflushed.is_some())
     }
 
     /// Uses only the cuts that were asked for by `probed`. `is_full` is whether the stream can bring
@@ -297,7 +304,7 @@ mod tests {
     }
 
     fn cut(snapshot: &str, end: u64, asked: Instant) -> Cut {
-        Cut { snapshot: snapshot.parse().unwrap(), end: Lsn(end), is_flushed: true, asked }
+        Cut { snapshot: snapshot.parse().unwrap(), end: Lsn(end), unflushed: None, asked }
     }
 
     fn step(backlog: &mut Backlog, is_full: bool, now: Instant) -> Option<Vec<u32>> {

@@ -23,7 +23,6 @@ use super::announcer::{Applied, announce};
 use super::backlog::{Backlog, Batch, Cut, Mark};
 use super::barriers::Barriers;
 use super::copy::CopyResult;
-use super::flush::FLUSH;
 use super::leaving::check_database;
 use super::merges::MergeLog;
 use super::publisher::publish_watched;
@@ -249,7 +248,7 @@ impl Follower {
         }
         let (probe, catalog) = self.look().await?;
         let Probe { snapshot, inserted: end, flushed, .. } = probe;
-        self.end_round(Cut { snapshot, end, is_flushed: flushed >= end, asked }, flushed, catalog);
+        self.end_round(Cut::new(snapshot, [end, flushed], asked), flushed, catalog);
         Ok(())
     }
 
@@ -263,16 +262,17 @@ impl Follower {
 
     fn next_nudge(&mut self) -> Option<Instant> {
         let is_wanted = self.barriers.is_waiting() || !self.backlog.is_empty();
-        self.backlog.unflushed().filter(|_| is_wanted).map(|(at, _)| at)
+        let unflushed = self.backlog.unflushed().filter(|_| is_wanted)?.unflushed?;
+        Some(self.stream.ledger.flusher.due(unflushed))
     }
 
     /// A commit may be shown before it is flushed. PostgreSQL flushes its log for a commit of ours.
     async fn nudge(&mut self) -> SqlResult<()> {
         if self.next_nudge().is_some_and(|at| at <= Instant::now())
-            && let Some((_, Cut { is_flushed, .. })) = self.backlog.unflushed()
+            && let Some(cut) = self.backlog.unflushed()
         {
-            *is_flushed = true;
-            promptly(self.surveyor.connection.query(FLUSH)).await?;
+            cut.unflushed = None;
+            self.stream.ledger.flusher.flush(&mut self.surveyor.connection).await?;
         }
         Ok(())
     }

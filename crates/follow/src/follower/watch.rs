@@ -121,7 +121,11 @@ impl Watch {
         let is_as_parsed = std::mem::replace(&mut self.parsed, parsed) == self.parsed;
         self.trips += u64::from(is_crowded || is_tripped != "f" || !is_as_parsed);
         let stamp = Stamp { trips: self.trips, configured, rows: [small, roles] };
-        let (cut, flushed) = read_cut([snapshot, end, flushed], asked)?;
+        let flushed = flushed.parse()?;
+        let mut cut = Cut::new(snapshot.parse()?, [end.parse()?, flushed], asked);
+        cut.unflushed
+            .iter_mut()
+            .for_each(|it| it.may_have_writers = is_crowded || !holders.is_empty());
         Ok((Checked { cut, flushed, stamp }, holders.into()))
     }
 
@@ -159,12 +163,8 @@ fn is_news_due(holders: &str, snapshot: &Snapshot) -> bool {
 /// One that says nothing of definitions.
 pub async fn bare_cut(connection: &mut Connection) -> SqlResult<Cut> {
     let (asked, sql) = (Instant::now(), format!("{CUT}, pg_current_wal_flush_lsn()"));
-    Ok(read_cut(promptly(fields(connection, &sql)).await?, asked)?.0)
-}
-
-fn read_cut([snapshot, end, flushed]: [String; 3], asked: Instant) -> SqlResult<(Cut, Lsn)> {
-    let (end, flushed): (Lsn, Lsn) = (end.parse()?, flushed.parse()?);
-    Ok((Cut { snapshot: snapshot.parse()?, end, is_flushed: flushed >= end, asked }, flushed))
+    let [snapshot, end, flushed] = promptly(fields(connection, &sql)).await?;
+    Ok(Cut::new(snapshot.parse()?, [end.parse()?, flushed.parse()?], asked))
 }
 
 #[cfg(test)]

@@ -208,7 +208,7 @@ pub struct Finished {
     /// What a rollback to a savepoint may have undone.
     pub undone: Effects,
     pub has_failed: bool,
-    /// Whether that was other than for a constraint or a conflict, and so could be for a lost right or name.
+    /// Whether that was other than for a constraint, a conflict or an earlier error, and so could be for a lost right or name.
     pub may_be_denied: bool,
     /// Whether an explicit transaction was committed.
     pub has_said_commit: bool,

@@ -75,7 +75,9 @@ impl Conversation {
         batch.has_early_commit |= matches!(tag, b'E' | b'N') && batch.effects.commits;
         match tag {
             b'E' => {
-                let is_of_rows = |it: &[u8]| it.starts_with(b"C23") || it.starts_with(b"C40");
+                let is_of_rows = |it: &[u8]| {
+                    [&b"C23"[..], b"C40", b"C25P02"].iter().any(|code| it.starts_with(code))
+                };
                 batch.has_failed = true;
                 batch.may_be_denied |= !message[5..].split(|byte| *byte == 0).any(is_of_rows);
                 batch.is_skipping |= batch.unanswered > 0;
