@@ -105,7 +105,10 @@ async fn automatic_caches_rest_while_they_lose_but_for_costly_reads_and_those_as
     pair.agree(&client, &costly).await;
     until("the caches to rest", async || {
         for _ in 0..50 {
-            run(&client, "INSERT INTO log VALUES (1)").await;
+            // One wait for the caches can cost less than the read saves. Eight would tip the scales.
+            for _ in 0..5 {
+                run(&client, "INSERT INTO log VALUES (1)").await;
+            }
             run(&client, &cheap).await;
         }
         pair.cluster.metric(0, "tributary_follow_resting") == 1.0
