@@ -63,7 +63,7 @@ const GROWTH: usize = 50;
 /// That number falls by one part in so many at each review, so that results which keep ending are no growth.
 const FORGETTING: usize = 200;
 /// Native caches are coming while two reviews find one part in so many more of them.
-const CACHES_GROWTH: usize = 10;
+const CACHES_GROWTH: usize = 25;
 
 /// One node's kept results.
 pub struct Keeper {
