@@ -31,7 +31,7 @@ pub use buckets::BucketCache;
 pub use memory::MemoryStore;
 pub use parcel::{Packer, Pairs, ParcelId};
 pub use range::{KeyRange, successor};
-pub use rocks::RocksStore;
+pub use rocks::{RocksStore, note_clients};
 pub use scratch::Scratch;
 pub use waiting::{Wait, Waits, disk_reads, need_thread, read_each, while_wanted, without_waiting};
 

@@ -130,7 +130,11 @@ impl Store for MemoryStore {
     }
 
     fn pack(&self) -> Result<Box<dyn Packer>> {
-        Ok(Box::new(MemoryPacker { store: self.clone(), contents: Contents::default() }))
+        Ok(Box::new(MemoryPacker {
+            store: self.clone(),
+            contents: Contents::default(),
+            closed: Arc::default(),
+        }))
     }
 
     fn install(&self, parcel: ParcelId, ranges: &[KeyRange]) -> Result<()> {
@@ -169,6 +173,8 @@ impl Store for MemoryStore {
 struct MemoryPacker {
     store: MemoryStore,
     contents: Contents,
+    /// What the parcel's packers have left in it.
+    closed: Arc<Mutex<Contents>>,
 }
 
 impl Packer for MemoryPacker {
@@ -184,11 +190,27 @@ impl Packer for MemoryPacker {
         })
     }
 
+    fn fork(&self) -> Box<dyn Packer> {
+        let (store, closed) = (self.store.clone(), self.closed.clone());
+        Box::new(Self { store, contents: Contents::default(), closed })
+    }
+
+    fn close(self: Box<Self>) -> Result<()> {
+        let closed = &mut self.closed.lock().0;
+        for (key, value) in self.contents.0 {
+            assert!(closed.insert(key, value).is_none(), "two packers have no key in common");
+        }
+        Ok(())
+    }
+
     fn seal(self: Box<Self>) -> Result<ParcelId> {
-        let mut disk = self.store.0.lock();
+        let (store, closed) = (self.store.clone(), self.closed.clone());
+        self.close()?;
+        let contents = Arc::into_inner(closed).expect("the others are closed").into_inner();
+        let mut disk = store.0.lock();
         disk.sealed += 1;
         let parcel = ParcelId(disk.sealed);
-        disk.parcels.insert(parcel, self.contents);
+        disk.parcels.insert(parcel, contents);
         Ok(parcel)
     }
 }

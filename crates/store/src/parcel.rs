@@ -2,7 +2,7 @@
 //!
 //! The sender [exports](crate::Reader::export) them in order, as [`Pairs`]. The receiver packs those into a
 //! *parcel*: files that lie beside the store, where no read finds them, until they are
-//! [installed](crate::Store::install) as they are.
+//! [installed](crate::Store::install) as they are. Many keys are first [divided](divide), and the parts go side by side.
 //!
 //! Invariant: a parcel that has been sealed is durable and never changes, until it is discarded.
 
@@ -13,7 +13,7 @@ use bytes::{BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Error, KeyRange, Result, Visitor};
+use crate::{Error, KeyRange, Result, Store, Visitor, padded};
 
 /// Names a sealed parcel in its store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -24,13 +24,59 @@ pub trait Packer: Send {
     /// Their keys must be above all that it has. It may block.
     fn append(&mut self, pairs: &Pairs) -> Result<()>;
 
-    /// It may block.
+    /// Another for the same parcel, so that both may work at once. They must have different keys.
+    fn fork(&self) -> Box<dyn Packer>;
+
+    /// Leaves its keys in the parcel, for another to seal. It may block.
+    fn close(self: Box<Self>) -> Result<()>;
+
+    /// Every other packer of the parcel must have been closed. It may block.
     fn seal(self: Box<Self>) -> Result<ParcelId>;
 
     /// A key and its value as this kind of store exports them, if that is not as they are.
     fn exported_as(&self, _key: &[u8], _value: &[u8]) -> Option<(Vec<u8>, Vec<u8>)> {
         None
     }
+}
+
+/// Cuts sorted `ranges` into up to `most` runs of about one size, which is at least `least_bytes`. No bucket is cut. It may block.
+pub fn divide(
+    store: &dyn Store,
+    ranges: Vec<KeyRange>,
+    most: usize,
+    least_bytes: usize,
+) -> Vec<VecDeque<KeyRange>> {
+    let size = |range: &KeyRange| store.approximate_bytes(std::slice::from_ref(range));
+    let total: u64 = ranges.iter().map(size).sum();
+    let count = most.min(total as usize / least_bytes).max(1);
+    let share = total / count as u64;
+    let (mut runs, mut run, mut room) = (Vec::new(), VecDeque::new(), share);
+    for mut range in ranges {
+        while runs.len() + 1 < count && size(&range) > room {
+            let head = |end: u64| KeyRange::new(range.start.clone(), end.to_be_bytes().to_vec());
+            let [mut low, mut high] =
+                [&range.start, &range.end].map(|it| u64::from_be_bytes(padded(it)));
+            if high - low < 2 {
+                break;
+            }
+            // The cut is strictly between the two ends' prefixes.
+            (low, high) = (low + 1, high - 1);
+            while low < high {
+                let middle = low.midpoint(high);
+                (low, high) =
+                    if size(&head(middle)) < room { (middle + 1, high) } else { (low, middle) };
+            }
+            let head = head(low);
+            range.start = head.end.clone();
+            run.push_back(head);
+            runs.push(std::mem::take(&mut run));
+            room = share;
+        }
+        room = room.saturating_sub(size(&range));
+        run.push_back(range);
+    }
+    runs.push(run);
+    runs
 }
 
 /// Keys and values in turn, each after its length, with a checksum.

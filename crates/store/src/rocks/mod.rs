@@ -38,6 +38,7 @@ use self::cursors::{Iterators, seeks_within_prefix};
 use self::direct::{Atlas, Files};
 use self::disk::{Disk, DiskSnapshot};
 use self::pace::Hurry;
+pub use self::pace::note_clients;
 use self::reclaim::Deleted;
 use self::upkeep::Housekeeper;
 use crate::block::Entry;

@@ -33,6 +33,15 @@ const STEPS_BETWEEN_LOOKS: u32 = 32;
 #[cfg(target_os = "linux")]
 const NICENESS: i32 = 10;
 
+/// It is the process's, as its cores are.
+static HAS_CLIENTS: AtomicBool = AtomicBool::new(true);
+
+/// Says whether clients' requests are coming to this process. While none are, background work does not rest. Its workers
+/// then sleep between peers' messages, and so get a core back as soon as they wake.
+pub fn note_clients(has_clients: bool) {
+    HAS_CLIENTS.store(has_clients, Relaxed);
+}
+
 /// How soon background work is needed.
 #[derive(Clone, Default)]
 pub struct Hurry(Arc<Needs>);
@@ -91,7 +100,7 @@ impl Pace {
 
     /// To be called after each larger piece.
     pub fn stride(&mut self) {
-        if !self.hurry.is_set() && self.rested.elapsed() >= STRETCH {
+        if !self.hurry.is_set() && HAS_CLIENTS.load(Relaxed) && self.rested.elapsed() >= STRETCH {
             let paused = Instant::now();
             std::thread::sleep(REST);
             let rest = paused.elapsed();

@@ -46,6 +46,7 @@ pub async fn measure(host: Host, workers: &'static Workers) {
         let [of_clients, of_peers, of_entries] = std::array::from_fn(mean);
         timed_lately = FADING * timed_lately + timed(0);
         let queueing = (timed_lately >= FEWEST_TIMED).then_some(of_clients);
+        tributary_store::note_clients(queueing.is_some());
         let backlog = (of_peers / PEERS_PATIENCE).max(of_entries / ENTRIES_PATIENCE);
         host.set_traffic(Traffic { reads, writes, idle: 1.0 - work / capacity, queueing, backlog });
     }

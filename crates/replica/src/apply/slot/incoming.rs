@@ -21,13 +21,13 @@ use crate::snapshot::{self, Arrival, Chunk, Delivery};
 
 pub(super) enum Incoming {
     Nothing,
-    /// Dropping `chunks` ends the task that packs them.
+    /// Dropping the `lines` ends the task that packs their chunks.
     Packing {
         from: Address,
         term: u64,
         transfer: u64,
-        next: u32,
-        chunks: mpsc::Sender<Delivery>,
+        /// One for each strand, with the place of its next chunk.
+        lines: Vec<(u32, mpsc::Sender<Delivery>)>,
     },
     /// Whole, and not to be replaced until Raft has judged it.
     Staged(Manifest),
@@ -51,26 +51,31 @@ impl Slot {
             Incoming::Staged(_) | Incoming::Installing(_) => false,
         };
         if chunk.sequence == 0 && may_begin {
-            // The sender waits for each chunk to be taken from here before it sends the next.
-            let ((chunks, arriving), Chunk { term, transfer, .. }) = (mpsc::channel(1), &*chunk);
+            // The sender waits for each chunk to be taken from here before it sends the strand's next.
+            let line = |_| mpsc::channel(1);
+            let (lines, arriving) =
+                (0..chunk.strands).map(line).map(|(it, end)| ((0, it), end)).unzip();
             self.node.host.spawn(snapshot::receive(
                 self.node.clone(),
                 self.group.clone(),
                 arriving,
             ));
             self.incoming =
-                Incoming::Packing { from, term: *term, transfer: *transfer, next: 0, chunks };
+                Incoming::Packing { from, term: chunk.term, transfer: chunk.transfer, lines };
         }
-        match &mut self.incoming {
-            Incoming::Packing { transfer, next, chunks, .. }
-                if (chunk.transfer, chunk.sequence) == (*transfer, *next) =>
-            {
-                match chunks.try_send((chunk, responder)) {
-                    Ok(()) => *next += 1,
-                    Err(refused) => refused.into_inner().1.reply(false),
-                }
-            }
-            _ => responder.reply(false),
+        let lines = match &mut self.incoming {
+            Incoming::Packing { transfer, lines, .. } if chunk.transfer == *transfer => lines,
+            _ => return responder.reply(false),
+        };
+        let Some((next, line)) = lines.get_mut(chunk.strand).filter(|it| it.0 == chunk.sequence)
+        else {
+            return responder.reply(false);
+        };
+        let is_last = chunk.completes.is_some();
+        match line.try_send((chunk, responder)) {
+            Ok(()) if is_last => lines.clear(),
+            Ok(()) => *next += 1,
+            Err(refused) => refused.into_inner().1.reply(false),
         }
     }
 

@@ -10,10 +10,12 @@
 use std::fs::{self, File};
 use std::io::Read;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rocksdb::{Options, SstFileWriter};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
@@ -21,14 +23,16 @@ use super::disk::{LEVEL_0_FILES, io, options_for_parcels};
 use super::pace::{self, Hurry, Pace};
 use super::{Shared, long_keys};
 use crate::corruption::noting;
-use crate::{Error, Packer, Pairs, ParcelId, Result, durable};
+use crate::{Error, Packer, Pairs, ParcelId, Result, durable, padded};
 
 const SEALED: &str = "parcel-";
 /// For what a crash leaves of no use.
 const UNFINISHED: &str = "unfinished-";
 /// A file's filters stay in memory until it ends, and take up to a twelfth of its size.
 const FILE_BYTES: u64 = if cfg!(test) { 64 << 10 } else { 64 << 20 };
-/// Most files go to level 0, where every read has to ask each. So installing waits for compaction at this many.
+/// A file of this size ends with its space.
+const LEAST_FILE_BYTES: u64 = FILE_BYTES / 32;
+/// A file that straddles other keys goes to level 0, where every read has to ask each. So installing waits for compaction at this many.
 const CROWDED_FILES: u64 = LEVEL_0_FILES + 2;
 const CROWDED_PAUSE: Duration = Duration::from_millis(20);
 /// What a parcel leaves free for the log and the store, besides the room to compact it.
@@ -43,12 +47,25 @@ self_cell::self_cell!(
 );
 
 pub struct FilePacker {
-    dir: PathBuf,
+    parcel: Arc<Unsealed>,
     hurry: Hurry,
+    draft: Option<Draft>,
+}
+
+/// What the packers of one parcel share.
+struct Unsealed {
+    dir: PathBuf,
     /// Of the files that have ended.
-    names: Vec<String>,
-    writer: Option<Writer>,
-    bytes: u64,
+    names: Mutex<Vec<String>>,
+    bytes: AtomicU64,
+}
+
+/// The file that is being written.
+struct Draft {
+    path: PathBuf,
+    writer: Writer,
+    /// Of its last key.
+    space: [u8; 4],
 }
 
 /// A name in `store` that nothing has.
@@ -65,14 +82,18 @@ fn id_of(names: &[String]) -> ParcelId {
     ParcelId(xxh3_64(names.concat().as_bytes()))
 }
 
-/// What the file that comes at this place in its parcel should be called.
-fn name_of(path: &Path, place: usize, pace: &mut Pace) -> std::io::Result<String> {
+fn checksum(path: &Path, pace: &mut Pace) -> std::io::Result<u64> {
     let (mut file, mut piece, mut hash) = (File::open(path)?, vec![0; 128 << 10], Xxh3::new());
     while let length @ 1.. = file.read(&mut piece)? {
         hash.update(&piece[..length]);
         pace.stride();
     }
-    Ok(format!("{place:08}-{:016x}", hash.digest()))
+    Ok(hash.digest())
+}
+
+/// What the file that comes at this place in its parcel is called.
+fn name_of(place: usize, checksum: u64) -> String {
+    format!("{place:08}-{checksum:016x}")
 }
 
 /// In order.
@@ -102,67 +123,89 @@ pub fn discard_unfinished(store: &Path) -> Result<()> {
     names.try_for_each(|name| fs::remove_dir_all(store.join(name))).map_err(io)
 }
 
-impl FilePacker {
-    pub fn new(store: &Path, hurry: Hurry) -> Result<Self> {
-        let dir = unfinished(store);
-        fs::create_dir(&dir).map_err(io)?;
-        Ok(Self { dir, hurry, names: Vec::new(), writer: None, bytes: 0 })
-    }
-
-    fn draft(&self) -> PathBuf {
-        self.dir.join("draft")
-    }
-
+impl Unsealed {
     /// A disk that is full stops the node, and with it the replicas that it already has.
-    fn check_room(&self) -> Result<()> {
+    fn check_room(&self, more: u64) -> Result<()> {
+        let bytes = self.bytes.fetch_add(more, Relaxed) + more;
         let disk = rustix::fs::statvfs(&self.dir).map_err(|error| io(error.into()))?;
-        let has_room = disk.f_bavail * disk.f_frsize > self.bytes + SPARE_BYTES;
+        let has_room = disk.f_bavail * disk.f_frsize > bytes + SPARE_BYTES;
         has_room.then_some(()).ok_or_else(|| Error::Io("too little room is left".into()))
     }
+}
 
-    fn put(&mut self, key: &[u8], value: &[u8]) -> Result<()> {
-        let writer = match &mut self.writer {
-            Some(writer) => writer,
+impl FilePacker {
+    pub fn new(store: &Path, hurry: Hurry) -> Result<Self> {
+        let (dir, (names, bytes)) = (unfinished(store), Default::default());
+        fs::create_dir(&dir).map_err(io)?;
+        Ok(Self { parcel: Arc::new(Unsealed { dir, names, bytes }), hurry, draft: None })
+    }
+
+    fn written(&self) -> u64 {
+        self.draft.as_ref().map_or(0, |it| it.writer.borrow_dependent().file_size())
+    }
+
+    fn put(&mut self, key: &[u8], value: &[u8], pace: &mut Pace) -> Result<()> {
+        let space = padded(key);
+        // Other shards' keys lie between two spaces, and a file that straddles those has to be compacted.
+        if self.draft.as_ref().is_some_and(|it| it.space != space)
+            && self.written() >= LEAST_FILE_BYTES
+        {
+            self.end_file(pace)?;
+        }
+        let draft = match &mut self.draft {
+            Some(draft) => draft,
             None => {
                 let writer = Writer::new(options_for_parcels(), |it| SstFileWriter::create(it));
-                writer.borrow_dependent().open(self.draft())?;
-                self.writer.insert(writer)
+                let path = unfinished(&self.parcel.dir);
+                writer.borrow_dependent().open(&path)?;
+                self.draft.insert(Draft { path, writer, space })
             }
         };
-        Ok(writer.with_dependent_mut(|_, file| file.put(key, value))?)
+        draft.space = space;
+        Ok(draft.writer.with_dependent_mut(|_, file| file.put(key, value))?)
     }
 
     fn end_file(&mut self, pace: &mut Pace) -> Result<()> {
-        let Some(mut writer) = self.writer.take() else { return Ok(()) };
+        let Some(Draft { path, mut writer, .. }) = self.draft.take() else { return Ok(()) };
         writer.with_dependent_mut(|_, file| file.finish())?;
-        let name = name_of(&self.draft(), self.names.len(), pace).map_err(io)?;
-        fs::rename(self.draft(), self.dir.join(&name)).map_err(io)?;
-        self.names.push(name);
+        let checksum = checksum(&path, pace).map_err(io)?;
+        let mut names = self.parcel.names.lock();
+        let name = name_of(names.len(), checksum);
+        fs::rename(path, self.parcel.dir.join(&name)).map_err(io)?;
+        names.push(name);
         Ok(())
     }
 }
 
 impl Packer for FilePacker {
     fn append(&mut self, pairs: &Pairs) -> Result<()> {
-        self.bytes += pairs.bytes() as u64;
-        self.check_room()?;
+        self.parcel.check_room(pairs.bytes() as u64)?;
         pace::at_low_priority(|| {
             let mut pace = self.hurry.pace();
             pairs.try_for_each(|key, value| {
                 pace.step();
-                self.put(key, value)
+                self.put(key, value, &mut pace)
             })?;
-            let written = self.writer.as_ref().map_or(0, |it| it.borrow_dependent().file_size());
-            if written < FILE_BYTES { Ok(()) } else { self.end_file(&mut pace) }
+            if self.written() < FILE_BYTES { Ok(()) } else { self.end_file(&mut pace) }
         })
     }
 
-    fn seal(mut self: Box<Self>) -> Result<ParcelId> {
-        pace::at_low_priority(|| self.end_file(&mut self.hurry.pace()))?;
+    fn fork(&self) -> Box<dyn Packer> {
+        Box::new(Self { parcel: self.parcel.clone(), hurry: self.hurry.clone(), draft: None })
+    }
+
+    fn close(mut self: Box<Self>) -> Result<()> {
+        pace::at_low_priority(|| self.end_file(&mut self.hurry.pace()))
+    }
+
+    fn seal(self: Box<Self>) -> Result<ParcelId> {
+        let parcel = self.parcel.clone();
+        self.close()?;
+        let Unsealed { dir, names, .. } = &Arc::into_inner(parcel).expect("the others are closed");
         // RocksDB puts a random number in each file, so two parcels of the same keys have different names.
-        let (id, store) = (id_of(&self.names), self.dir.parent().expect("it is in the store"));
-        durable::sync(&self.dir).map_err(io)?;
-        fs::rename(&self.dir, store.join(sealed(id))).map_err(io)?;
+        let (id, store) = (id_of(&names.lock()), dir.parent().expect("it is in the store"));
+        durable::sync(dir).map_err(io)?;
+        fs::rename(dir, store.join(sealed(id))).map_err(io)?;
         durable::sync(store).map_err(io)?;
         Ok(id)
     }
@@ -172,7 +215,7 @@ impl Packer for FilePacker {
     }
 }
 
-impl Drop for FilePacker {
+impl Drop for Unsealed {
     fn drop(&mut self) {
         // Once sealed, it has another name. What cannot be removed now is at the next opening.
         _ = fs::remove_dir_all(&self.dir);
@@ -184,7 +227,8 @@ fn sound_files(store: &Path, parcel: ParcelId, pace: &mut Pace) -> Result<Vec<Pa
     let dir = store.join(sealed(parcel));
     let names = if dir.exists() { names_in(&dir).map_err(io)? } else { Vec::new() };
     let files = Vec::from_iter(names.iter().map(|name| dir.join(name)));
-    let found = files.iter().enumerate().map(|(place, path)| name_of(path, place, pace));
+    let found =
+        files.iter().enumerate().map(|(place, path)| Ok(name_of(place, checksum(path, pace)?)));
     let is_sound = id_of(&found.collect::<std::io::Result<Vec<_>>>().map_err(io)?) == parcel;
     is_sound.then_some(files).ok_or_else(|| Error::Corrupt(format!("{} is damaged", dir.display())))
 }

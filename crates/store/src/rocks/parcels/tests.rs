@@ -7,7 +7,8 @@ use std::sync::Arc;
 use tempfile::TempDir;
 
 use super::*;
-use crate::{Batch, BucketCache, KeyRange, Order, Reader, RocksStore, Store};
+use crate::parcel::divide;
+use crate::{Batch, BucketCache, KeyRange, MemoryStore, Order, Reader, RocksStore, Store};
 
 const ROWS: u32 = 20_000;
 
@@ -51,12 +52,37 @@ fn sender(dir: &TempDir) -> RocksStore {
 }
 
 fn send(from: &dyn Store, to: &dyn Store) -> Box<dyn Packer> {
-    let (snapshot, mut packer) = (from.snapshot(), to.pack().unwrap());
-    let mut ranges = VecDeque::from([space(1), space(3)]);
-    while !ranges.is_empty() {
-        packer.append(&snapshot.export(&mut ranges, 12_000).unwrap()).unwrap();
+    let (snapshot, first) = (from.snapshot(), to.pack().unwrap());
+    let runs = divide(from, vec![space(1), space(3)], 3, 1000);
+    assert_eq!(runs.len(), 3);
+    std::thread::scope(|scope| {
+        for (mut ranges, mut packer) in runs.into_iter().map(|it| (it, first.fork())) {
+            let snapshot = &snapshot;
+            scope.spawn(move || {
+                while !ranges.is_empty() {
+                    packer.append(&snapshot.export(&mut ranges, 12_000).unwrap()).unwrap();
+                }
+                packer.close().unwrap();
+            });
+        }
+    });
+    first
+}
+
+#[test]
+fn ranges_are_divided_evenly_with_no_gap_and_only_between_buckets() {
+    let store = MemoryStore::new();
+    write(&store, |batch| (0..3000).for_each(|it| batch.put(key(1 + it % 3, it / 6), [0; 88])));
+    let one_bucket = KeyRange::prefix(&key(2, 7)[..8]);
+    let ranges = vec![space(0), space(1), one_bucket, KeyRange::new(key(3, 0), key(3, 499))];
+    let keys_of = |run: &VecDeque<_>| run.iter().flat_map(|it| contents(&store, it)).collect();
+    for (most, least_bytes, count) in [(7, 100, 7), (7, 40_000, 2), (7, 1 << 20, 1), (1, 1, 1)] {
+        let runs = divide(&store, ranges.clone(), most, least_bytes);
+        let keys: Vec<Vec<_>> = runs.iter().map(keys_of).collect();
+        assert_eq!((runs.len(), keys.concat()), (count, keys_of(&ranges.clone().into())));
+        assert!(keys.iter().all(|it| it.len().abs_diff(1000 / count) <= count), "{runs:?}");
+        assert!(runs[1..].iter().all(|run| run[0].start.len() == 8));
     }
-    packer
 }
 
 #[test]
@@ -128,9 +154,9 @@ fn a_parcel_that_would_fill_the_disk_fails_alone() {
     let store = open(&dir);
     let mut packer = FilePacker::new(dir.path(), Hurry::default()).unwrap();
     packer.append(&Pairs::from_iter([(key(1, 1), "row")])).unwrap();
-    packer.bytes = 1 << 62;
+    packer.parcel.bytes.store(1 << 62, Relaxed);
     assert!(matches!(packer.append(&Pairs::from_iter([(key(1, 2), "row")])), Err(Error::Io(_))));
-    let files = packer.dir.clone();
+    let files = packer.parcel.dir.clone();
     drop(packer);
     assert!(!files.exists());
     write(&store, |batch| batch.put(key(1, 3), "row"));
