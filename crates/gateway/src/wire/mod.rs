@@ -24,6 +24,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::time::timeout;
 use tributary_host::workers::{HangUp, Socket, footprint};
 use tributary_value::heap::Claim;
 use tributary_value::share;
@@ -64,8 +65,9 @@ const PARTING_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Why a connection ends.
 enum Closed {
-    /// Or by the node between two requests, with nothing more to say.
     ByClient,
+    /// By the node, between two requests. The client is told, and whatever it sends meanwhile is ignored.
+    SeenOff(SqlError),
     /// The client is told.
     Fatal(SqlError),
 }
@@ -146,7 +148,12 @@ impl Gateway {
                 .while_it_has_its_locks(pin!(converse(&self.0, &mut stream, &mut protocol)))
                 .await?
         };
-        if let Err(Closed::Fatal(error)) = served.await
+        let closed = served.await;
+        let is_seen_off = matches!(closed, Err(Closed::SeenOff(_)));
+        if is_seen_off {
+            _ = Box::pin(timeout(PARTING_PAUSE, stream.read_u8())).await;
+        }
+        if let Err(Closed::Fatal(error) | Closed::SeenOff(error)) = closed
             && !protocol.is_sending
         {
             tracing::debug!(%error, "closing a client's connection");
@@ -155,9 +162,16 @@ impl Gateway {
         // Thousands may leave at once, and freeing each takes as long as several hits.
         drop(listing);
         Box::pin(self.0.connections.make_way()).await;
+        if is_seen_off {
+            drop(protocol);
+            // To close the socket on an unread request would reset the connection, which could take the last reply with it.
+            let mut ignored = tokio::io::sink();
+            _ = Box::pin(timeout(PARTING_PATIENCE, tokio::io::copy(&mut stream, &mut ignored)))
+                .await;
+        }
     }
 
-    /// Lets each connection finish the statements that it has received, and then closes it. The
+    /// Lets each connection finish the statements that it has received, and then ends it with `57P01`. The
     /// caller bounds the wait.
     pub async fn shut_down(&self) {
         self.0.connections.close_all().await;
@@ -193,14 +207,15 @@ async fn converse(
                 && protocol.is_free_to_move()
                 && let Some(error) = shared.balance.take_ticket()
             {
-                return Box::pin(see_off(stream, protocol, error)).await;
+                Box::pin(send(stream, protocol)).await?;
+                return Err(Closed::SeenOff(error));
             }
             let is_plain = input.is_empty() && protocol.waits_only_for_its_client();
             if is_plain && poll_fn(|it| Poll::Ready(send_at_once(it, stream, protocol))).await? {
                 protocol.session.caller.forget_assurance();
                 spare::give(Use::Output, &mut protocol.session.out.0);
                 poll_fn(|context| match shared.connections.is_closing() {
-                    true => Poll::Ready(Err(Closed::ByClient)),
+                    true => Poll::Ready(Err(stopping())),
                     false => poll_receive(context, stream, &mut input),
                 })
                 .await?;
@@ -274,7 +289,7 @@ async fn exchange(
     spare::give(Use::Output, &mut protocol.session.out.0);
     tokio::select! {
         biased;
-        () = shared.connections.closing(), if !protocol.is_copying_in() => return Err(Closed::ByClient),
+        () = shared.connections.closing(), if !protocol.is_copying_in() => return Err(stopping()),
         received = poll_fn(|context| poll_receive(context, stream, input)) => received?,
         () = protocol.session.watching.due(), if protocol.is_listening() => {}
         error = protocol.session.idled_out(), if protocol.is_idle() => return Err(error.into()),
@@ -284,23 +299,11 @@ async fn exchange(
     Ok(())
 }
 
-/// Sends the last reply, and ends the connection. A request that follows is read and ignored: to close the socket on it
-/// would reset the connection, which could take the reply with it.
-async fn see_off(
-    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-    protocol: &mut Protocol,
-    why: SqlError,
-) -> Result<(), Closed> {
-    send(stream, protocol).await?;
-    _ = tokio::time::timeout(PARTING_PAUSE, stream.read_u8()).await;
-    protocol.session.out.fatal(&why);
-    send(stream, protocol).await?;
-    let parting = async {
-        stream.shutdown().await?;
-        tokio::io::copy(stream, &mut tokio::io::sink()).await
-    };
-    _ = tokio::time::timeout(PARTING_PATIENCE, parting).await;
-    Err(Closed::ByClient)
+#[cold]
+fn stopping() -> Closed {
+    let message = "terminating connection because this node is stopping";
+    let hint = "Connect again. Nothing that was sent since the last reply has taken effect, nor has an open transaction.";
+    Closed::SeenOff(SqlError::new(SqlState::ADMIN_SHUTDOWN, message).with_hint(hint))
 }
 
 /// Sends as much as the client takes without a wait, and returns whether that was all. [`send`] sends the rest.
@@ -477,10 +480,10 @@ async fn send_large(
     // A smaller one is here because the node had no room for it.
     if !has_room || bytes.len() < LARGE_MESSAGE_BYTES {
         let patience = OVERDRAWN_PATIENCE + OVERDRAWN_MEBIBYTE * (bytes.len() >> 20) as u32;
-        return tokio::time::timeout(patience, stream.write_all(bytes)).await?;
+        return timeout(patience, stream.write_all(bytes)).await?;
     }
     for piece in bytes.chunks(BUFFER_BYTES) {
-        tokio::time::timeout(LARGE_RESULT_PATIENCE, stream.write_all(piece)).await??;
+        timeout(LARGE_RESULT_PATIENCE, stream.write_all(piece)).await??;
     }
     Ok(())
 }

@@ -34,6 +34,26 @@ async fn a_node_that_stops_lets_a_copy_finish() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_that_stops_tells_its_clients_that_what_crossed_its_closing_did_not_run() {
+    let (_network, nodes) = wire::start(0).await;
+    let [mut late, mut open, mut other] = [
+        Connection::to(&nodes[0]).await,
+        Connection::to(&nodes[0]).await,
+        Connection::to(&nodes[1]).await,
+    ];
+    late.ok("CREATE TABLE t (id int PRIMARY KEY)").await;
+    open.ok("BEGIN; INSERT INTO t VALUES (1)").await;
+    let cross = async {
+        sleep(SECOND / 200).await;
+        late.send(b'Q', "INSERT INTO t VALUES (2)\0").await;
+        [late.farewell().await, open.farewell().await]
+    };
+    let (stopped, told) = tokio::join!(timeout(SECOND / 2, nodes[0].gateway.shut_down()), cross);
+    assert!(stopped.is_ok() && told.iter().all(|it| it.starts_with("57P01")), "{told:?}");
+    other.ok("INSERT INTO t VALUES (1), (2)").await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_batch_across_shards_is_not_tried_again_once_its_session_has_gone() {
     let (network, nodes) = wire::start(0).await;
     let away = nodes.iter().position(|node| node.cluster.relay_parent().is_some()).unwrap();
