@@ -98,6 +98,8 @@ enum Failure {
     Unknown(anyhow::Error),
     /// The connection is gone, and the outcome with it.
     Lost(anyhow::Error),
+    /// The same, but its node ended it and said so. That node may take another.
+    Ended(anyhow::Error),
     /// Trying again will not help.
     Fatal(anyhow::Error),
 }
@@ -108,7 +110,8 @@ impl Failure {
         match code {
             Some("40001" | "40P01" | "57P03" | "53300") => Failure::Refused,
             Some("40003") => Failure::Unknown,
-            Some("57P01") | None => Failure::Lost,
+            Some("57P01") => Failure::Ended,
+            None => Failure::Lost,
             Some(_) => Failure::Fatal,
         }
     }
@@ -287,7 +290,7 @@ impl Link {
             match outcome {
                 Ok(outcome) => return Ok((outcome, attempts.effort)),
                 Err(failure) => {
-                    if matches!(failure, Failure::Lost(_)) {
+                    if matches!(failure, Failure::Lost(_) | Failure::Ended(_)) {
                         Box::pin(self.move_on(node)).await;
                     }
                     Box::pin(attempts.back_off(failure)).await?;
@@ -339,7 +342,10 @@ impl Attempts {
         self.effort.in_doubt |= !matches!(failure, Failure::Refused(_));
         let error = match failure {
             Failure::Fatal(error) => return Err(error),
-            Failure::Refused(error) | Failure::Unknown(error) | Failure::Lost(error) => error,
+            Failure::Refused(error)
+            | Failure::Unknown(error)
+            | Failure::Lost(error)
+            | Failure::Ended(error) => error,
         };
         if self.first_failure.get_or_insert_with(Instant::now).elapsed() > PATIENCE {
             return Err(anyhow!("still failing after {PATIENCE:?}: {error:#}"));

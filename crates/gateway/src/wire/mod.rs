@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tributary_host::workers::{HangUp, Socket, footprint};
 use tributary_value::heap::Claim;
 use tributary_value::share;
@@ -57,6 +57,9 @@ const LARGE_RESULT_PATIENCE: Duration = Duration::from_secs(60);
 const OVERDRAWN_PATIENCE: Duration = Duration::from_secs(1);
 /// That is 40 MiB a second, which any client that is reading at all keeps up on a local network.
 const OVERDRAWN_MEBIBYTE: Duration = Duration::from_millis(25);
+/// A connection is not moved in its first seconds, nor after it has only prepared a statement. A pool takes an error
+/// there for a failure to connect, which few retry.
+const SETTING_UP: Duration = Duration::from_secs(5);
 /// Between a last reply and the error that ends its connection, unless a request comes. If both are read together,
 /// libpq takes the error for a notice, and fails the next statement without its code.
 const PARTING_PAUSE: Duration = Duration::from_millis(20);
@@ -185,7 +188,7 @@ async fn converse(
 ) -> Result<(), Closed> {
     let mut input = BytesMut::new();
     let (mut is_new, mut is_loading, mut statements) = (true, false, 0);
-    let canceller = protocol.session.canceller().clone();
+    let (canceller, began) = (protocol.session.canceller().clone(), Instant::now());
     loop {
         while protocol.is_copying_out() {
             let revoked = protocol.session.revoked();
@@ -199,11 +202,10 @@ async fn converse(
             })
         };
         let Some(size) = size.filter(is_ready) else {
-            if input.is_empty() {
-                statements = 0;
-            }
-            if shared.balance.has_tickets()
-                && input.is_empty()
+            let has_run_one = input.is_empty() && std::mem::take(&mut statements) > 0;
+            if has_run_one
+                && shared.balance.has_tickets()
+                && began.elapsed() >= SETTING_UP
                 && protocol.is_free_to_move()
                 && let Some(error) = shared.balance.take_ticket()
             {

@@ -102,3 +102,20 @@ async fn a_node_that_is_too_slow_for_a_lease_moves_its_clients_although_no_reque
         sleep(SECOND).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_connection_is_not_ended_while_its_pool_sets_it_up() {
+    let (_network, nodes) = start(24).await;
+    let mut preparing = connect(&nodes[0]).await;
+    set_waits(&nodes, [20, 0, 0]);
+    nodes.iter().for_each(start_probing);
+    for turn in 0..100 {
+        send(&mut preparing, b'P', &format!("s{turn}\0{COUNT}\0\0\0")).await;
+        send(&mut preparing, b'S', "").await;
+        assert_eq!(receive(&mut preparing, b"EZ").await.0, b'Z');
+        sleep(SECOND / 10).await;
+    }
+    assert_eq!(nodes[0].gateway.weight(), 0);
+    let answered = ended_after(connect(&nodes[0]).await, |_| COUNT.into()).await;
+    assert!(answered.is_some_and(|it| it >= 45), "{answered:?}");
+}

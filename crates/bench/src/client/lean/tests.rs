@@ -95,6 +95,6 @@ async fn errors_are_told_apart_as_the_drivers_are() {
     assert!(matches!(failure([error("40001"), ready()].concat()).await, Some(Failure::Refused(_))));
     assert!(matches!(failure([error("40003"), ready()].concat()).await, Some(Failure::Unknown(_))));
     assert!(matches!(failure([error("42601"), ready()].concat()).await, Some(Failure::Fatal(_))));
-    assert!(matches!(failure(error("57P01")).await, Some(Failure::Lost(_))));
+    assert!(matches!(failure(error("57P01")).await, Some(Failure::Ended(_))));
     assert!(matches!(failure(rows(&[b"cut"])[..12].to_vec()).await, Some(Failure::Lost(_))));
 }
