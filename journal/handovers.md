@@ -58,6 +58,6 @@ Two things were looked at and left:
 
 ## Next
 
-1. A commit across shards still takes three epochs, and hands nothing on. The ranks would let a prepare hand on, if a retry kept its place.
+1. Commits across shards have since learned [to hand on too](lines-of-prepares.md).
 2. A `Release` still follows every commit.
 3. An insert that draws from a sequence, or has a unique column, still locks its table in a call of its own.

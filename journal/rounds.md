@@ -114,5 +114,4 @@ Two more causes belonged to the rounds themselves:
 - The history check makes no write large enough to have rounds. The simulator divides small ones, and must catch `RoundsCommitApart`.
 - **Rows of one shard hash are still one entry.** Their sources depend on each other, so a later round would have to see the earlier ones.
 - The limit of 96 MiB was the gateway's memory: see [spools](spools.md).
-- Ordinary transactions could lock only their own tables too. That changes what old entries do, so it needs new rules.
-- **Once, writes to one shard resumed 2.09 s after a kill,** in `kill_among_large_writes` on an overloaded machine. No large write ran for the first 1.4 s of that, and the other shards took under 0.7 s. The cause is not known: an undecided prepare, an awaited tenancy, or the outcomes of the last large write. Ten reruns took 0.25 to 0.64 s on four cores, and up to 1.45 s on two.
+- **Once, writes to one shard resumed 2.09 s after a kill,** in `kill_among_large_writes` on an overloaded machine. No large write ran for the first 1.4 s of that, and the other shards took under 0.7 s. Ten reruns took 0.25 to 0.64 s on four cores, and up to 1.45 s on two. [Two causes have been found and removed since](bugs/a-kill-among-large-writes.md).

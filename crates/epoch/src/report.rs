@@ -3,6 +3,7 @@
 //! The sequencer is the commit point of a write that spans shards. Each participant logs exactly
 //! one [`Vote`], the first epoch whose cut holds a prepare from every participant commits the
 //! transaction, and a refusal, the deadline, or the gateway's request or loss makes an epoch abort it.
+//! A prepare may [follow](Choice::After) others that are undecided, and then commits only with or after them.
 
 use std::time::Duration;
 
@@ -61,12 +62,12 @@ impl TransactionId {
     }
 
     /// Whether it must not commit without a change of the catalog, which only the sequencer holds.
-    pub(crate) fn is_staked(self) -> bool {
+    pub fn is_staked(self) -> bool {
         self.0 >> 32 & 1 == 1
     }
 
     /// The node that began it.
-    pub(crate) fn gateway(self) -> NodeId {
+    pub fn gateway(self) -> NodeId {
         NodeId((self.0 & !(Self::IS_ROUND | Self::IS_LONG)) as u32)
     }
 
@@ -104,7 +105,7 @@ impl TransactionId {
     }
 
     /// That of its write's first round, which stands for them all.
-    pub(crate) fn write(self) -> Self {
+    pub fn write(self) -> Self {
         Self(self.0 & !(((1 << self.round_bits()) - 1) << Self::ROUND_SHIFT))
     }
 }
@@ -158,7 +159,7 @@ pub struct Birth {
 impl Report {
     /// Roughly how much memory it takes.
     pub(crate) fn weight(&self) -> usize {
-        let held = self.votes.iter().flat_map(|vote| &vote.prepare).map(|it| &it.digest);
+        let held = self.votes.iter().flat_map(|vote| vote.choice.prepare()).map(|it| &it.digest);
         let digests = held.chain([&self.digest]).map(Digest::weight).sum::<usize>();
         size_of::<Report>() + size_of_val(&self.votes[..]) + digests
     }
@@ -168,8 +169,32 @@ impl Report {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Vote {
     pub transaction: Transaction,
-    /// `None` is a refusal.
-    pub prepare: Option<Prepare>,
+    pub choice: Choice,
+}
+
+/// Its first two variants are stored as the `Option<Prepare>` of earlier formats was.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Choice {
+    Against,
+    For(Prepare),
+    /// For, if these commit. They have prepared earlier on the same shard, and this prepare has built on their rows.
+    After(Prepare, Vec<TransactionId>),
+}
+
+impl Choice {
+    /// `None` for a refusal.
+    pub fn prepare(&self) -> Option<&Prepare> {
+        match self {
+            Choice::Against => None,
+            Choice::For(prepare) | Choice::After(prepare, _) => Some(prepare),
+        }
+    }
+}
+
+impl From<Option<Prepare>> for Choice {
+    fn from(prepare: Option<Prepare>) -> Self {
+        prepare.map_or(Choice::Against, Choice::For)
+    }
 }
 
 /// A vote in favour: where it was logged, and what it will change.

@@ -10,7 +10,7 @@ use crate::line::Line;
 use crate::node::Node;
 use crate::relay::messages::{Demand, Parcel};
 use crate::sequencer::command::ShardReport;
-use crate::{Ingestion, Load, Position, Report, ShardId, Unresolved};
+use crate::{Ingestion, Load, Position, Report, ShardId, Transaction, Unresolved};
 
 /// A shard leader's line to the sequencer. It pipelines reports, and repeats them until a cut
 /// covers them.
@@ -80,6 +80,11 @@ impl Reporter {
     pub fn weighs(&self, end: u32) -> impl FnOnce(Load) + use<> {
         let (node, shard) = (self.node.clone(), self.line.shard);
         move |load| node.send(Parcel::Load(shard, end, load))
+    }
+
+    /// Asks the sequencer, once, to abort a transaction that has prepared here, unless that has committed.
+    pub fn abort(&self, transaction: Transaction) {
+        self.node.send(Parcel::Abort(transaction));
     }
 
     /// The outcomes that the shard must log, unless it already has.

@@ -90,6 +90,10 @@ pub struct Findings {
     /// Only if it is newer than the caller's.
     pub catalog: Option<Arc<Catalog>>,
     pub pending: Vec<(Position, Transaction)>,
+    /// Pairs of those, of which the second [follows](crate::Choice::After) the first.
+    pub lines: Vec<(TransactionId, TransactionId)>,
+    /// Those that follow one that it has aborted.
+    pub stranded: Vec<TransactionId>,
     /// Those of the doubts that it has committed.
     pub committed: Vec<TransactionId>,
     /// No transaction can prepare here unless its deadline is this late.

@@ -69,6 +69,12 @@ pub enum Bug {
     HandedOnPastPrepare,
     /// A shard's new leader does not learn which of a row's holders came first.
     RanksNotClaimed,
+    /// A prepare's vote does not say which others it has built on.
+    FollowerCommitsAlone,
+    /// A leader goes on handing out the rows of a prepare that was aborted.
+    AbortedRowHandedOn,
+    /// A commit whose predecessor was aborted tries again without waiting for that one's next attempt.
+    FollowerOvertakes,
     /// A session keeps an advisory lock until its node hears that it is lost.
     LockOutlivesLease,
     /// A read of a range on every shard takes a short page for the last.
@@ -193,7 +199,7 @@ pub enum Bug {
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 89] = [
+    pub const ALL: [Bug; 92] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -223,6 +229,9 @@ impl Bug {
         Bug::OnlySwapsScreened,
         Bug::HandedOnPastPrepare,
         Bug::RanksNotClaimed,
+        Bug::FollowerCommitsAlone,
+        Bug::AbortedRowHandedOn,
+        Bug::FollowerOvertakes,
         Bug::LockOutlivesLease,
         Bug::WalkEndsEarly,
         Bug::MirrorGoesStale,
@@ -318,6 +327,9 @@ impl fmt::Display for Bug {
             Bug::OnlySwapsScreened => "only-swaps-screened",
             Bug::HandedOnPastPrepare => "handed-on-past-prepare",
             Bug::RanksNotClaimed => "ranks-not-claimed",
+            Bug::FollowerCommitsAlone => "follower-commits-alone",
+            Bug::AbortedRowHandedOn => "aborted-row-handed-on",
+            Bug::FollowerOvertakes => "follower-overtakes",
             Bug::LockOutlivesLease => "lock-outlives-lease",
             Bug::WalkEndsEarly => "walk-ends-early",
             Bug::MirrorGoesStale => "mirror-goes-stale",

@@ -23,7 +23,8 @@ pub use client::*;
 pub use locks::{LockName, Mode, Registration, Space, TenancyId, Want, has_drawn_keys};
 pub use machine::{
     Division, Extent, Frozen, Locks, LogWork, Mending, Pending, Progress, Reader, ShardMachine,
-    Shelf, Stage, Status, check_constraints, check_proposed, duplicate, duplicated, stored,
+    Share, Shelf, Stage, Status, Terms, check_constraints, check_proposed, duplicate, duplicated,
+    stored,
 };
 pub use protocol::*;
 pub use service::{Admission, Calls, Work, Worth};

@@ -287,6 +287,11 @@ pub(crate) struct Canvass {
     /// The transaction holds no locks, and will ask for no others until it has this vote. So it may
     /// wait for anyone.
     pub patient: bool,
+    /// Only a fault can fail any part of it, so it may go [in line](crate::Terms::is_in_line). Others may then follow it
+    /// on other shards, so it waits for nobody.
+    pub is_sure: bool,
+    /// Whether an earlier call may have brought it to the log.
+    pub is_repeat: bool,
     pub prepare: Prepare,
     /// As for a [`Submit`]. The transaction's deadline does not say on which sequencer's clock it is.
     pub cutoff: ClusterTime,

@@ -433,6 +433,7 @@ pub enum Command {
         delta: Arc<Delta>,
     },
     Write(Vec<Request>),
+    /// Only in entries of earlier releases. Unless it is a round, it locks its shard hashes in every table.
     Prepare(Prepare),
     /// Enters, changes or ends tenancies.
     Register(Vec<(TenancyId, Option<Registration>)>),
@@ -440,6 +441,12 @@ pub enum Command {
     Keep {
         reader: u64,
         keep: Keep,
+    },
+    /// It locks each shard hash only in the tables that it has ops for there. One that `is_in_line` does not wait
+    /// for others that are, but [follows](crate::Terms::after) them.
+    PrepareByTable {
+        prepare: Prepare,
+        is_in_line: bool,
     },
 }
 
@@ -459,12 +466,19 @@ pub enum Keep {
 }
 
 impl Command {
+    /// If it is one, of either kind.
+    pub(crate) fn prepare(&self) -> Option<&Prepare> {
+        match self {
+            Command::Prepare(prepare) | Command::PrepareByTable { prepare, .. } => Some(prepare),
+            _ => None,
+        }
+    }
+
     /// The ops of each of its clients' writes.
     pub(crate) fn writes(&self) -> impl Iterator<Item = &[Op]> {
         let (requests, prepared) = match self {
             Command::Write(requests) => (&requests[..], None),
-            Command::Prepare(prepare) => (&[][..], Some(&prepare.ops)),
-            _ => (&[][..], None),
+            other => (&[][..], other.prepare().map(|it| &it.ops)),
         };
         requests.iter().flat_map(|it| &it.writes).chain(prepared).map(Vec::as_slice)
     }

@@ -56,6 +56,11 @@ impl Doubt {
         is_waiting
     }
 
+    /// For one that was held, and follows another that still is.
+    pub fn hold(&mut self, transaction: &Transaction) {
+        self.overdue.insert(transaction.id, transaction.deadline);
+    }
+
     pub fn shards(&self) -> Vec<ShardId> {
         self.shards.keys().copied().collect()
     }

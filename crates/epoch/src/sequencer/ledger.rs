@@ -245,7 +245,8 @@ impl Ledger {
 
     /// The swaps stay, as far as the new catalog has what they did.
     fn rebuild(&mut self, Rebuilt { state, clock, shared, .. }: &Rebuilt, batch: &mut Batch) {
-        for kind in [Kind::Frame, Kind::Mark, Kind::Transaction, Kind::Backfill, Kind::Doubt] {
+        use Kind::{Backfill, Doubt, Frame, Lines, Mark, Transaction};
+        for kind in [Frame, Mark, Transaction, Lines, Backfill, Doubt] {
             kind.clear(batch);
         }
         self.swaps.retain(|(_, epoch)| epoch <= shared);
@@ -287,7 +288,7 @@ impl Ledger {
         advance.span.through = report.through;
         advance.digests.push(report.digest.clone());
         for vote in &report.votes {
-            self.transactions.vote(*shard, vote, self.counters.clock);
+            self.transactions.vote(*shard, vote, &state.unresolved, self.counters.clock);
         }
         // A shard that has lost a split makes it again.
         let birth =

@@ -10,6 +10,7 @@ mod flights;
 mod inquest;
 mod leader;
 pub(crate) mod ledger;
+mod lines;
 pub(crate) mod local;
 pub(crate) mod policy;
 mod rebuild;
@@ -26,6 +27,7 @@ pub mod stored {
     pub use super::command::{Command, Rebuilt, Request, ShardReport, Stake};
     pub use super::doubt::Doubt;
     pub use super::ledger::{Counters, Ledger, Mark};
+    pub use super::lines::Lines;
     pub use super::transactions::Open;
     pub use crate::state::State;
 }

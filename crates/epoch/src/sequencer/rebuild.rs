@@ -17,6 +17,7 @@ use tributary_schema::{Catalog, Delta, LEASED, Sequence, SourceId};
 use tributary_value::Type;
 
 use super::command::{CLOCK_LEASE, Rebuilt, Request};
+use super::lines::Lines;
 use crate::history::Lineage;
 use crate::state::{ShardState, State};
 use crate::witness::Findings;
@@ -76,12 +77,10 @@ pub(super) fn plan(basis: State, evidence: &Evidence, mark: u64) -> Result<Rebui
     let mut state = State { epoch, horizon: epoch, lineage: Arc::new(lineage), ..basis.clone() };
     // A lost epoch may have replaced any of them.
     state.holders = Arc::default();
-    let (mut guesses, mut outcomes) = (BTreeMap::new(), BTreeMap::new());
+    let (mut guesses, outcomes) = (BTreeMap::new(), known_outcomes(&basis, evidence));
     for (&id, found) in &evidence.shards {
         let unresolved = found.pending.iter().map(|(prepare, transaction)| {
-            let known = outcomes.entry(transaction.id.write());
-            let known = *known.or_insert_with(|| known_outcome(transaction, &basis, evidence));
-            let is_committed = known.unwrap_or_else(|| {
+            let is_committed = outcomes[&transaction.id.write()].unwrap_or_else(|| {
                 // Committing keeps a write that may have been acknowledged, but not a lost catalog.
                 let guess = !transaction.id.is_staked();
                 guesses.insert(transaction.id, (transaction.clone(), guess));
@@ -144,6 +143,22 @@ pub(super) fn skips_after_loss(state: &State) -> Vec<Request> {
 fn spare_numbers(catalog: &Catalog, sequence: &Sequence, drawn: u64) -> u64 {
     let all = catalog.usable_length(sequence);
     drawn.clamp(SPARE_NUMBERS.0, SPARE_NUMBERS.1).min(all.saturating_sub(drawn) / SPARE_SHARE)
+}
+
+/// The [`known_outcome`] of each write that is pending somewhere. None has committed that follows one which has not.
+fn known_outcomes(basis: &State, evidence: &Evidence) -> BTreeMap<TransactionId, Option<bool>> {
+    let (mut outcomes, mut lines, shards) = (BTreeMap::new(), Lines::default(), &evidence.shards);
+    for (_, it) in shards.values().flat_map(|found| &found.pending) {
+        outcomes.entry(it.id.write()).or_insert_with(|| known_outcome(it, basis, evidence));
+    }
+    shards.values().flat_map(|it| &it.lines).for_each(|it| lines.add(it.0, it.1));
+    let stranded = BTreeSet::from_iter(shards.values().flat_map(|it| &it.stranded).copied());
+    let behind =
+        lines.behind(|id| stranded.contains(&id) || outcomes.get(&id) == Some(&Some(false)));
+    for id in stranded.into_iter().chain(behind) {
+        outcomes.entry(id).and_modify(|known| *known = known.or(Some(false)));
+    }
+    outcomes
 }
 
 /// Whether a transaction that is pending somewhere has committed. `None` if every participant has prepared

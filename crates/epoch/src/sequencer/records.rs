@@ -24,6 +24,7 @@ pub(super) enum Kind {
     Sequence = 7,
     Swaps = 8,
     Doubt = 9,
+    Lines = 10,
 }
 
 impl Kind {

@@ -7,6 +7,8 @@
 //!
 //! The [rounds](TransactionId) of one write commit in one epoch, which needs every vote on each of them. So once one
 //! is aborted, none can commit. It is remembered until all have been voted on, so that later ones need not wait for the deadline.
+//!
+//! One that [follows](super::lines) others commits in no earlier epoch than they do, and only if they do.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -16,9 +18,11 @@ use tributary_store::{Batch, Reader, Result};
 
 use super::command::Stake;
 use super::doubt::Doubt;
+use super::lines::Lines;
 use super::records::Kind;
 use crate::{
-    ClusterTime, Decision, Digest, Position, Prepare, ShardId, Transaction, TransactionId, Vote,
+    Choice, ClusterTime, Decision, Digest, Outcome, Position, Prepare, ShardId, Transaction,
+    TransactionId, Unresolved, Vote,
 };
 
 /// Bounds how long locks are held, even by a transaction whose deadline is absurd, as it may be if
@@ -53,6 +57,9 @@ pub(super) struct Transactions {
     /// Changed by the command in hand, and whether the store had it before.
     changed: BTreeMap<TransactionId, bool>,
     pub doubt: Doubt,
+    lines: Lines,
+    /// The same, as the store has them.
+    stored_lines: Lines,
 }
 
 /// How far the rounds of one write have got.
@@ -80,7 +87,14 @@ impl Transactions {
     pub fn load(store: &dyn Reader) -> Result<Transactions> {
         let open = Kind::Transaction.all::<Open>(store)?;
         let open = open.into_iter().map(|open| (open.transaction.id, open)).collect();
-        Ok(Transactions { open, changed: BTreeMap::new(), doubt: Kind::Doubt.single(store)? })
+        let (doubt, lines) = (Kind::Doubt.single(store)?, Kind::Lines.single::<Lines>(store)?);
+        Ok(Transactions {
+            open,
+            changed: BTreeMap::new(),
+            doubt,
+            stored_lines: lines.clone(),
+            lines,
+        })
     }
 
     fn change(&mut self, transaction: &Transaction, now: ClusterTime) -> &mut Open {
@@ -97,11 +111,28 @@ impl Transactions {
         })
     }
 
-    pub fn vote(&mut self, shard: ShardId, vote: &Vote, now: ClusterTime) {
+    /// The shard has yet to report the `unresolved` outcomes. A prepare comes before the outcomes of those that it
+    /// follows, so each of them is either there or open.
+    pub fn vote(
+        &mut self,
+        shard: ShardId,
+        vote: &Vote,
+        unresolved: &[Unresolved],
+        now: ClusterTime,
+    ) {
+        let mut is_stranded = false;
+        if let Choice::After(_, earlier) = &vote.choice {
+            for &earlier in earlier {
+                match unresolved.iter().rfind(|it| it.transaction == earlier) {
+                    Some(it) => is_stranded |= it.outcome == Outcome::Aborted,
+                    None => self.lines.add(earlier, vote.transaction.id),
+                }
+            }
+        }
         let open = self.change(&vote.transaction, now);
         let expected = open.voted.insert(shard) && open.transaction.participants.contains(&shard);
-        open.doomed |= !expected || vote.prepare.is_none();
-        open.prepares.extend(vote.prepare.clone().map(|prepare| (shard, prepare)));
+        open.doomed |= !expected || is_stranded || vote.choice == Choice::Against;
+        open.prepares.extend(vote.choice.prepare().map(|prepare| (shard, prepare.clone())));
     }
 
     pub fn abort(&mut self, transaction: &Transaction, now: ClusterTime) {
@@ -122,8 +153,17 @@ impl Transactions {
     pub fn hear(&mut self, shard: ShardId, now: ClusterTime, batch: &mut Batch) {
         let before = self.doubt.clone();
         self.doubt.remove(shard);
-        for (id, open) in &mut self.open {
-            if before.holds(&open.transaction) && !self.doubt.goes_on_holding(&open.transaction) {
+        let held = self.open.iter().filter(|(_, open)| before.holds(&open.transaction));
+        let goes = held.filter(|(_, open)| !self.doubt.goes_on_holding(&open.transaction));
+        let going = BTreeSet::from_iter(goes.map(|(id, _)| *id));
+        // A lost epoch may have committed the follower too, so its time must not run out first.
+        let staying = self.lines.behind(|id| {
+            self.open.get(&id).is_some_and(|it| !it.doomed && self.doubt.holds(&it.transaction))
+        });
+        for (id, open) in self.open.iter_mut().filter(|(id, _)| going.contains(id)) {
+            if staying.contains(id) {
+                self.doubt.hold(&open.transaction);
+            } else {
                 if open.all_voted() {
                     open.expires = now;
                 }
@@ -153,10 +193,25 @@ impl Transactions {
         writes
     }
 
+    /// Dooms the followers of those that will not commit, and returns the followers of those that cannot yet.
+    fn follow_lines(&mut self, now: ClusterTime) -> BTreeSet<TransactionId> {
+        let is_held = |open: &Open| self.doubt.holds(&open.transaction);
+        let stranded = self.lines.behind(|id| {
+            self.open.get(&id).is_none_or(|it| it.doomed || !is_held(it) && now > it.expires)
+        });
+        let waiting = self
+            .lines
+            .behind(|id| self.open.get(&id).is_none_or(|it| is_held(it) || !it.all_voted()));
+        for id in stranded {
+            self.open.entry(id).and_modify(|it| it.doomed = true);
+        }
+        waiting
+    }
+
     /// `catalog` is the version that the catalog has.
     pub fn decide(&mut self, now: ClusterTime, catalog: u64, batch: &mut Batch) -> Verdicts {
         let (mut verdicts, writes) = (Verdicts::default(), self.rounds(now));
-        let mut in_rounds = BTreeMap::<_, Vec<Prepare>>::new();
+        let (mut in_rounds, waiting) = (BTreeMap::<_, Vec<Prepare>>::new(), self.follow_lines(now));
         self.open.retain(|&transaction, open| {
             let rounds = writes.get(&transaction.write());
             open.doomed |= rounds.is_some_and(|it| it.doomed);
@@ -165,6 +220,9 @@ impl Transactions {
                 return true;
             }
             open.doomed |= rounds.is_none() && now > open.expires;
+            if !open.doomed && waiting.contains(&transaction) {
+                return true;
+            }
             let is_lost = |stake: &Stake| stake.expected != catalog || verdicts.stake.is_some();
             open.doomed |= open.stake.as_ref().is_some_and(is_lost);
             let news = !open.aborted || !open.prepares.is_empty();
@@ -204,6 +262,11 @@ impl Transactions {
                 .iter()
                 .map(|it| Prepare { position: it.position, digest: std::mem::take(&mut all) });
             verdicts.committed.extend(told.map(|it| (shard, it)));
+        }
+        self.lines.retain(|id| self.open.get(&id).is_some_and(|it| !it.aborted));
+        if self.lines != self.stored_lines {
+            Kind::Lines.put(batch, 0_u8, &self.lines);
+            self.stored_lines = self.lines.clone();
         }
         for (id, stored) in std::mem::take(&mut self.changed) {
             match self.open.get(&id) {

@@ -56,7 +56,7 @@ impl Log {
                     }
                     Entry::Prepare(transaction, hash) => {
                         let prepare = Some(Prepare { position, digest: digest(hash) });
-                        report.votes.push(Vote { transaction, prepare });
+                        report.votes.push(Vote { transaction, choice: prepare.into() });
                     }
                     Entry::Outcome(id) => report.resolved.push(id),
                     Entry::Backfilled(source) => report.backfilled.push(source),

@@ -36,7 +36,7 @@ pub fn report(old: old::Report) -> Result<Report> {
     let vote = |it: old::Vote| {
         Ok(Vote {
             transaction: by_name(&it.transaction)?,
-            prepare: it.prepare.map(prepare).transpose()?,
+            choice: it.prepare.map(prepare).transpose()?.into(),
         })
     };
     let (after, through, resolved, backfilled, birth) =

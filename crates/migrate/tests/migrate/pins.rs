@@ -146,6 +146,7 @@ fn the_working_types_are_those_of_the_current_format() {
         shard::Op, stored::Header, shard::Progress, shard::Extent, shard::Division, shard::Mending,
         stored::KnownGateway, shard::WriteResult, stored::Record, epoch::Command, epoch::Request,
         tributary_epoch::Frame, epoch::State, epoch::Counters, epoch::Mark, epoch::Open, epoch::Doubt,
+        epoch::Lines, shard::Terms,
         raft_records::LogState, raft_records::Record, raft_records::Manifest, raft_records::Leap,
         tributary_replica::Postmark, raft_records::Losses, raft_records::Pedigree, tributary_fleet::Charter,
     );
@@ -157,7 +158,9 @@ fn the_working_types_are_those_of_the_current_format() {
     // that are stored with their names, and default whatever is missing, may have gained fields.
     let (released, shapes) =
         (std::fs::read_to_string(pinned(&format!("{ENCODING}.txt"))), sampler.shapes());
-    for was in released.unwrap().lines() {
+    // The next test shows that these have the same bytes.
+    let released = released.unwrap().replace("prepare Option<Prepare>", "choice Choice");
+    for was in released.lines() {
         let is_kept = |is: &str| {
             let is_tagged =
                 ["schema Catalog:", "schema Delta:"].iter().any(|it| is.starts_with(it));
@@ -168,5 +171,14 @@ fn the_working_types_are_those_of_the_current_format() {
             shapes.lines().any(is_kept),
             "format {ENCODING} has\n{was}\nwhich now needs a conversion"
         );
+    }
+}
+
+#[test]
+fn a_vote_of_format_9_needs_no_conversion() {
+    use tributary_epoch::{Choice, Position, Prepare};
+    for old in [None, Some(Prepare { position: Position(300), digest: Default::default() })] {
+        let stored = postcard::to_stdvec(&old).unwrap();
+        assert_eq!(postcard::from_bytes::<Choice>(&stored).unwrap(), old.into());
     }
 }

@@ -6,7 +6,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use tributary_epoch::ShardId;
 use tributary_host::{Bug, Host};
 
-use super::transaction::{Part, Spanning};
+use super::transaction::{Part, Place, Spanning};
 use super::write::{Destination, Routed, Writer};
 use super::{Commit, WriteError, Written};
 use crate::locks::wire::Pass;
@@ -49,6 +49,7 @@ pub(super) async fn miswrite(
                 parts,
                 ops,
                 spools: None,
+                place: Place::Alone,
                 deadline,
             }
             .run()

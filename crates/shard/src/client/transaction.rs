@@ -99,6 +99,16 @@ impl Part {
     }
 }
 
+/// Whether a write may go [in line](crate::Terms::is_in_line). Only its first attempt does.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Place {
+    Alone,
+    InLine,
+    /// It rests on rows that others have only prepared. If it does not commit at once it is given back as held, since
+    /// those may have to be prepared again first.
+    Behind,
+}
+
 pub(super) struct Spanning<'a> {
     pub leaders: &'a Leaders,
     /// Counts the attempts that are made again.
@@ -111,6 +121,7 @@ pub(super) struct Spanning<'a> {
     pub parts: Vec<Part>,
     pub ops: usize,
     pub spools: Option<&'a Spools<'a>>,
+    pub place: Place,
     pub deadline: Instant,
 }
 
@@ -135,7 +146,7 @@ struct Signals {
 }
 
 impl Spanning<'_> {
-    pub async fn run(self) -> Routed {
+    pub async fn run(mut self) -> Routed {
         let Leaders { cluster, host, .. } = self.leaders;
         let age = Age { began: cluster.now(), tiebreak: host.random() };
         let sweeping = self.parts.iter().any(|part| part.locks == Locks::All);
@@ -170,11 +181,14 @@ impl Spanning<'_> {
             }
             let ballots = self.parts.iter().map(|_| None).collect();
             let mut poll = Poll { parts: &self.parts, age, contested, ballots };
-            if let Some(written) = self.attempt(pending, &mut poll).await {
-                return Ok(written);
+            let is_behind = self.place == Place::Behind;
+            match self.attempt(pending, &mut poll).await {
+                Some(Written { result: Err(WriteError::Conflict { .. }), .. }) if is_behind => {}
+                Some(written) => return Ok(written),
+                None => {}
             }
             let has_met = |it| poll.failures().any(|(.., failure)| *failure == it);
-            if has_met(Failure::Moved) || has_met(Failure::Held) {
+            if has_met(Failure::Moved) || has_met(Failure::Held) || is_behind {
                 let why = if has_met(Failure::Moved) { Returned::Moved } else { Returned::Held };
                 if let Some(spools) = self.spools {
                     let held = poll.failures().find(|(.., failure)| **failure == Failure::Held);
@@ -192,7 +206,7 @@ impl Spanning<'_> {
             if (self.passes)().is_err() {
                 return Ok(LOST.into());
             }
-            contested = poll.lost_at();
+            (contested, self.place) = (poll.lost_at(), Place::Alone);
             self.retries.increment();
             if started.elapsed() > allowance / 2 {
                 allowance *= 2;
@@ -376,6 +390,8 @@ impl Spanning<'_> {
                 age,
                 locks: part.locks.clone(),
                 patient,
+                is_sure: self.place != Place::Alone,
+                is_repeat: may_have_voted,
                 prepare: Prepare { transaction, last_try: false, ops },
                 cutoff: if left.is_zero() { ClusterTime(0) } else { time + left },
                 expires: time + route.validity(),

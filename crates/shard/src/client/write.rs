@@ -12,8 +12,9 @@ use super::outbox::Outboxes;
 use super::rounds;
 use super::route::Leaders;
 use super::spool::Bulk;
-use super::transaction::{Part, Spanning, Spools};
+use super::transaction::{Part, Place, Spanning, Spools};
 use super::{LockError, Suspects, WriteError, planted};
+use crate::locks::is_sure;
 use crate::locks::wire::Pass;
 use crate::messages::encoded_size;
 use crate::{Locks, Op, Reply, Verb};
@@ -102,6 +103,8 @@ pub(super) type Routed = Result<Written, Returned>;
 #[derive(Clone, Copy)]
 pub(super) enum Extra<'a> {
     None,
+    /// Its ops are [sure](is_sure), and it goes [behind](Place::Behind) others.
+    Behind,
     Replacement(Replacement<'a>),
     /// In place of those. The write then has one reply for each of its parts, with the sum of the ops that count.
     Spools(&'a Spools<'a>),
@@ -193,7 +196,7 @@ impl Writer {
         // Shards judge revocations by this. A long load keeps its catalog, but checks its login anew.
         let version = catalog.version.max(self.leaders.cluster.catalog_version());
         let (replacement, spools) = match extra {
-            Extra::None => (None, None),
+            Extra::None | Extra::Behind => (None, None),
             Extra::Replacement(replacement) => (Some(replacement), None),
             Extra::Spools(spools) => (None, Some(spools)),
         };
@@ -201,9 +204,15 @@ impl Writer {
             return Ok(WriteError::Refused(BEING_MENDED).into());
         }
         let Ok(shown) = passes() else { return Ok(LOST.into()) };
+        let place = match extra {
+            Extra::Behind => Place::Behind,
+            Extra::None if !shown.is_empty() && is_sure(&ops, catalog) => Place::InLine,
+            _ => Place::Alone,
+        };
+        let is_sequenced = replacement.is_some() || place == Place::Behind;
         let (count, placed) = match spools.map(|spools| self.slice(spools, &shown)) {
             Some(parts) => (parts.len(), Ok(Destination::Several(parts))),
-            None => (ops.len(), self.place(catalog, ops, &shown, replacement.is_some())),
+            None => (ops.len(), self.place(catalog, ops, &shown, is_sequenced)),
         };
         match placed {
             Ok(destination)
@@ -227,6 +236,7 @@ impl Writer {
                     parts,
                     ops: count,
                     spools,
+                    place,
                     deadline,
                 };
                 Ok(Box::pin(spanning.run()).await?.sent_to(shards))

@@ -8,12 +8,16 @@
 //! [`Rank`] than those that it took over from, which it tells every new leader. Its write is held while a holder of a
 //! lower rank may yet be proposed again. All others wait for the whole line, as they would for one holder.
 //!
+//! A commit across shards hands on its rows when it proposes its prepares. Its heirs' commits are then prepares too, which
+//! [follow](crate::Terms::after) it.
+//!
 //! Invariant: a row here is what the log will hold if every proposal so far succeeds. If one does not, the swaps that
 //! rest on it fail in the log, so none of this can lose an update.
 
 use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
+use tributary_epoch::TransactionId;
 use tributary_schema::Catalog;
 use tributary_value::{Row, Value};
 
@@ -39,7 +43,7 @@ struct Handover {
 }
 
 /// Whether only a fault can fail these `ops`, given that their writer has read each row under its lock.
-pub(super) fn is_sure(ops: &[Op], catalog: &Catalog) -> bool {
+pub(crate) fn is_sure(ops: &[Op], catalog: &Catalog) -> bool {
     let is_sure = |op: &Op| {
         let is_plain = match &op.verb {
             Verb::Read { .. } => op.is_referring(),
@@ -71,12 +75,19 @@ impl Handovers {
     }
 
     /// For a swap that is about to be proposed.
-    pub fn add(&mut self, name: &LockName, op: &Op, (holder, rank): (Owner, Rank)) {
+    pub fn add(
+        &mut self,
+        name: &LockName,
+        op: &Op,
+        (holder, rank): (Owner, Rank),
+        prepare: Option<TransactionId>,
+    ) {
         let Some((old, new)) = swapped(op) else { return };
         let earlier = self.0.remove(name).filter(|it| it.handed.row == *old);
         let mut by = earlier.map(|it| it.by).unwrap_or_default();
         by.push(holder);
-        let handed = Handed { row: new.clone(), revision: op.revision, rank: Rank(rank.0 + 1) };
+        let handed =
+            Handed { row: new.clone(), revision: op.revision, rank: Rank(rank.0 + 1), prepare };
         self.0.insert(name.clone(), Handover { handed, by, is_old: false });
     }
 
@@ -85,6 +96,15 @@ impl Handovers {
         while let Some((name, _)) = self.0.range(rows..).next().filter(|it| rows.includes(it.0)) {
             self.0.remove(&name.clone());
         }
+    }
+
+    /// For the prepares that `fate` knows of: whether each has committed.
+    pub fn end_prepares(&mut self, fate: &dyn Fn(TransactionId) -> Option<bool>) {
+        self.0.retain(|_, Handover { handed, .. }| {
+            let has_committed = handed.prepare.and_then(fate);
+            handed.prepare.take_if(|_| has_committed.is_some());
+            has_committed != Some(false)
+        });
     }
 
     pub fn forget_all(&mut self) {

@@ -7,18 +7,18 @@
 //! Invariant: what is not noted exactly is noted for more rows, or as later, than it need be.
 
 use std::collections::VecDeque;
+use std::hash::BuildHasher;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use smallvec::SmallVec;
 use tributary_epoch::{Epoch, Position};
-use tributary_schema::TableId;
 
 use super::name::{LockName, Space};
 use crate::Disturbance;
-use crate::machine::Locks;
+use crate::machine::{Locks, Pending};
 
-/// Rows share this many notes, by shard hash.
-const SLOTS: usize = 4096;
+/// Rows share this many notes.
+const SLOTS: usize = 8192;
 /// The replies whose positions are remembered. Earlier ones count as the oldest of those.
 const REPLIES: usize = 1024;
 
@@ -26,10 +26,25 @@ const REPLIES: usize = 1024;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Serial(u64);
 
+/// Each name has two notes, since it may stand for many rows.
+#[derive(Clone, Copy, Hash)]
+enum Written {
+    AsWhole,
+    InPart,
+}
+
+fn slot(name: &LockName, how: Written) -> usize {
+    FxBuildHasher.hash_one((how, name)) as usize % SLOTS
+}
+
+/// The other names that include it, and have a shard hash.
+fn wider(name: &LockName) -> impl Iterator<Item = LockName> {
+    name.wider().skip(1)
+}
+
 type ShownFrom = (Position, Epoch);
 
-/// A prepare's position and locks, and its tables if it has no others.
-pub(crate) type Undecided<'a> = (Position, &'a Locks, Option<&'a [TableId]>);
+pub(crate) type Undecided<'a> = (Position, &'a Pending);
 
 type Test<'a> = &'a dyn Fn(Undecided) -> bool;
 
@@ -106,11 +121,12 @@ impl Horizon {
 
     pub fn touch(&mut self, name: &LockName, serial: Serial) {
         self.slots.resize(SLOTS, Serial(0));
-        let note = match name.shard_hash() {
-            Some(hash) => &mut self.slots[hash as usize % SLOTS],
-            None => self.spaces.entry(name.space()).or_default(),
-        };
-        *note = serial.max(*note);
+        let raise = |note: &mut Serial| *note = serial.max(*note);
+        if name.shard_hash().is_none() {
+            return raise(self.spaces.entry(name.space()).or_default());
+        }
+        raise(&mut self.slots[slot(name, Written::AsWhole)]);
+        wider(name).for_each(|it| raise(&mut self.slots[slot(&it, Written::InPart)]));
     }
 
     /// The next proposal may write any row.
@@ -137,9 +153,13 @@ impl Horizon {
     /// For a grant of these names that is made now.
     pub fn backlog(&self, names: &[&LockName]) -> Backlog {
         let last_write = |name: &&LockName| {
-            let slot = |hash| self.slots.get(hash as usize % SLOTS).copied().unwrap_or_default();
+            if name.shard_hash().is_none() {
+                return self.proposed;
+            }
+            let own = [Written::AsWhole, Written::InPart].map(|how| slot(name, how));
+            let slots = wider(name).map(|it| slot(&it, Written::AsWhole)).chain(own);
             let of_space = self.spaces.get(&name.space()).copied().unwrap_or_default();
-            of_space.max(name.shard_hash().map_or(self.proposed, slot))
+            slots.filter_map(|at| self.slots.get(at).copied()).fold(of_space, Serial::max)
         };
         let serial = names.iter().map(last_write).fold(self.everything, Serial::max);
         let hashes = Locks::of(names.iter().map(|name| name.shard_hash()));
@@ -156,14 +176,12 @@ impl Horizon {
         let position = self.position_of(backlog.serial);
         let (serial, at) = self.doubt;
         let doubted = if backlog.doubt == serial { at } else { self.position_of(backlog.doubt) };
-        let is_among = |tables: &[TableId]| {
-            backlog.spaces.iter().any(|it| !matches!(it, Space::Table(id) if !tables.contains(id)))
-        };
-        let matters = |(prepare, locks, tables): Undecided| {
+        let is_among =
+            |table| backlog.spaces.iter().any(|it| !matches!(it, Space::Table(id) if *id != table));
+        let matters = |(prepare, it): Undecided| {
             prepare <= doubted
                 || prepare <= position
-                    && tables.is_none_or(is_among)
-                    && locks.overlap(&backlog.hashes)
+                    && it.has_locks(|locks| locks.overlap(&backlog.hashes), is_among)
         };
         (!(outlook.any_undecided)(&matters)).then_some((position, self.epoch))
     }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
-use tributary_epoch::{Epoch, NodeId, Position};
+use tributary_epoch::{Epoch, NodeId, Position, TransactionId};
 use tributary_schema::{Catalog, TableId};
 
 use super::handover::{is_sure, swapped};
@@ -45,6 +45,8 @@ pub(crate) enum Input<'a, C> {
     Logged(Option<Position>),
     /// A write that has handed rows on has failed, or has to be proposed again.
     Faltered,
+    /// Of each prepare that is decided, or has not taken its locks: whether it has committed.
+    Ended(&'a dyn Fn(TransactionId) -> Option<bool>),
     /// This epoch has committed a transaction that prepared here.
     Committed(Epoch),
     /// The answer to an [`Output::Ask`] is no, or its node refuses the call.
@@ -186,6 +188,7 @@ impl<C> Landlord<C> {
                 self.evict(now);
             }
             Input::Faltered => self.table.handovers.forget_all(),
+            Input::Ended(fate) => self.table.handovers.end_prepares(fate),
             Input::Committed(epoch) => self.horizon.raise(epoch),
             Input::Disowned(id) => {
                 _ = self.tenants.entry(id).and_modify(|it| it.is_disowned = true)
@@ -226,11 +229,13 @@ impl<C> Landlord<C> {
     }
 
     /// Why a write may not be in the next proposal. If it may, later grants wait for it, unless it [hands on](super::handover)
-    /// their rows. Says whether it does, which it can only if the log `will_run` it there, for the first time.
+    /// their rows. Says whether it does, which it can only if the log `will_run` it there, for the first time. For a `prepare`
+    /// it says whether it could, even if that has none.
     pub fn screen(
         &mut self,
         (ops, pass): (&[Op], Option<Pass>),
         catalog: &Catalog,
+        prepare: Option<TransactionId>,
         will_run: impl FnOnce() -> bool,
     ) -> Result<bool, Bar> {
         let [owner, advisory] = pass.map_or(Ok([None; 2]), |pass| self.check(pass))?;
@@ -242,12 +247,17 @@ impl<C> Landlord<C> {
         }
         let serial = self.horizon.upcoming();
         let (has_tables, mut written) = (pass.is_some_and(|it| it.has_tables), Vec::new());
-        let mut holder = owner.filter(|_| ops.iter().any(|op| swapped(op).is_some()));
+        let mut holder =
+            owner.filter(|_| prepare.is_some() || ops.iter().any(|op| swapped(op).is_some()));
         for op in ops {
             let space = Space::Table(op.table);
+            let is_new = || {
+                matches!(op.verb, Verb::Insert { .. })
+                    && catalog.tables.get(&op.table).is_some_and(|it| has_drawn_keys(it))
+            };
             let Some(&is_awaited) = self.spaces.get(&space) else {
                 written.push((LockName::whole(space), op));
-                holder = None;
+                holder = holder.filter(|_| is_new());
                 continue;
             };
             let Some((name, modes)) = needs(op, catalog) else { continue };
@@ -263,10 +273,6 @@ impl<C> Landlord<C> {
                 return Err(Bar::Held);
             }
             let read = Lock { modes: lock.modes.as_held(), ..lock };
-            let is_new = || {
-                matches!(op.verb, Verb::Insert { .. })
-                    && catalog.tables.get(&op.table).is_some_and(|it| has_drawn_keys(it))
-            };
             holder = holder.filter(|holder| self.table.is_covered(*holder, &read) || is_new());
             written.push((read.name, op));
         }
@@ -278,17 +284,22 @@ impl<C> Landlord<C> {
             self.tenant(tenancy).holders.entry(locker).and_modify(|it| it.wrote = serial);
         }
         let holder = holder.filter(|_| is_sure(ops, catalog) && will_run());
-        self.hand_on(holder, written);
+        self.hand_on(holder, written, prepare);
         Ok(holder.is_some())
     }
 
     /// Notes what a write leaves of the rows that it names. Only a sure write has a `holder`.
-    fn hand_on(&mut self, holder: Option<Owner>, mut written: Vec<(LockName, &Op)>) {
+    fn hand_on(
+        &mut self,
+        holder: Option<Owner>,
+        mut written: Vec<(LockName, &Op)>,
+        prepare: Option<TransactionId>,
+    ) {
         let holder = holder.map(|holder| (holder, self.rank_of(holder)));
         let (handovers, mut handed) = (&mut self.table.handovers, Vec::new());
         if let Some(holder) = holder {
             for (name, op) in written.extract_if(.., |(_, op)| swapped(op).is_some()) {
-                handovers.add(&name, op, holder);
+                handovers.add(&name, op, holder, prepare);
                 handed.push(name);
             }
         }

@@ -31,6 +31,7 @@ mod table;
 mod tenant;
 pub(crate) mod wire;
 
+pub(crate) use self::handover::is_sure;
 pub(crate) use self::horizon::Outlook;
 pub(crate) use self::landlord::{Inheritance, Input, Landlord, Output};
 pub(crate) use self::name::{Lock, Modes};

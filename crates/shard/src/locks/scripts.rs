@@ -84,7 +84,7 @@ impl Stage {
                 *self = next;
             }
             ["propose"] => {
-                let verdict = self.landlord.screen((&[], None), &Default::default(), || true);
+                let verdict = self.landlord.screen((&[], None), &Default::default(), None, || true);
                 verdict.expect("it needs nothing");
                 self.tell(Input::Proposed);
             }
@@ -146,7 +146,8 @@ impl Stage {
                     is_awaited: false,
                     last: u32::MAX,
                 };
-                let verdict = self.landlord.screen((&[], Some(pass)), &Default::default(), || true);
+                let verdict =
+                    self.landlord.screen((&[], Some(pass)), &Default::default(), None, || true);
                 match verdict {
                     Ok(_) => self.tell(Input::Proposed),
                     Err(bar) => self.said.push(format!("{bar:?}")),
@@ -194,7 +195,7 @@ impl Stage {
     fn tell(&mut self, input: Input<char>) {
         self.landlord.step(self.now, input);
         let outlook = Outlook {
-            any_undecided: &|test| self.undecided.iter().any(|it| test((it.0, &it.1, None))),
+            any_undecided: &|test| self.undecided.iter().any(|it| test((it.0, &pending(&it.1)))),
             last_deletion: &|_, _| None,
         };
         for output in self.landlord.take_outputs(&outlook) {
@@ -422,4 +423,12 @@ fn a_full_table_takes_no_more() {
          a2 tries 8 Update => a2 Full
          a1 releases",
     );
+}
+
+/// A prepare that has these locks in every table.
+fn pending(locks: &crate::Locks) -> crate::Pending {
+    let (id, participants, deadline) =
+        (tributary_epoch::TransactionId(0), Vec::new(), ClusterTime(0));
+    let transaction = tributary_epoch::Transaction { id, participants, deadline };
+    crate::Pending { transaction, locks: locks.clone(), terms: Default::default() }
 }

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tributary_epoch::{ClusterTime, Epoch, NodeId, Position, ShardId};
+use tributary_epoch::{ClusterTime, Epoch, NodeId, Position, ShardId, TransactionId};
 use tributary_schema::TableId;
 use tributary_value::Row;
 
@@ -161,6 +161,8 @@ pub(crate) struct Handed {
     pub revision: u32,
     /// The least that its next holder has.
     pub rank: Rank,
+    /// The transaction that has prepared it, until that is decided. Only another prepare can follow it.
+    pub prepare: Option<TransactionId>,
 }
 
 /// The last time that a granted row was deleted, or moved away. Its values cannot show that, if its key was inserted again.

@@ -17,7 +17,7 @@ use super::layout::{Private, decode, encode};
 use super::log::Record;
 use super::reader::Shared;
 use super::status::{Progress, Stage};
-use super::transaction::Rehearsal;
+use super::transaction::{Manner, Rehearsal};
 use super::undo::Undo;
 use super::{State, earlier, ops, trail};
 use crate::{Applied, Command, Ingest, Op, Registration, Request, TenancyId, WriteResult};
@@ -77,7 +77,12 @@ impl<'a> Applier<'a> {
                 }
                 Command::Prepare(prepare) => {
                     assert!(alone, "a prepare is named by its entry");
-                    replies.push(self.prepare(prepare)?);
+                    replies.push(self.prepare(prepare, Manner::Earlier)?);
+                }
+                Command::PrepareByTable { prepare, is_in_line } => {
+                    assert!(alone, "a prepare is named by its entry");
+                    let manner = if is_in_line { Manner::InLine } else { Manner::Alone };
+                    replies.push(self.prepare(prepare, manner)?);
                 }
                 Command::Split(split) | Command::Cede(split) => {
                     assert!(alone, "a split ends a report, and starts a log");
@@ -112,6 +117,7 @@ impl<'a> Applier<'a> {
             }
             Command::Write(_)
             | Command::Prepare(_)
+            | Command::PrepareByTable { .. }
             | Command::Refuse(_)
             | Command::Split(_)
             | Command::Cede(_) => {
@@ -146,7 +152,14 @@ impl<'a> Applier<'a> {
         let writes = commands.iter().flatten().flat_map(|request| &request.writes);
         edits.expect(writes.clone().flatten(), &status.catalog)?;
         let mut run = |it: &[Op]| {
-            ops::run(it, &[], (status, derivers), self.shared, &mut edits, &mut self.allowance)
+            ops::run(
+                it,
+                (&[], &[]),
+                (status, derivers),
+                self.shared,
+                &mut edits,
+                &mut self.allowance,
+            )
         };
         let mut answer = |request| requests.answer(request, self.position, &mut run);
         let results = commands.iter().map(|command| command.iter().map(&mut answer).collect());

@@ -134,9 +134,14 @@ impl Index<Stretch> for Edits<'_> {
 
 impl<'a> Edits<'a> {
     pub fn new(batch: &'a Batch, store: &'a dyn Store) -> Self {
+        Self::above(batch, [store, store.for_lookups()])
+    }
+
+    /// The second is for rows that are likely to be wanted again.
+    pub fn above(batch: &'a Batch, [store, cached]: [&'a dyn Reader; 2]) -> Self {
         Self {
             below: batch.over(store),
-            cached: batch.over(store.for_lookups()),
+            cached: batch.over(cached),
             edits: Pad::default(),
             spaces: SmallVec::new(),
             ordered: BTreeMap::new(),

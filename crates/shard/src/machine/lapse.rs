@@ -46,6 +46,12 @@ pub(super) struct Missed {
     pub emptied: Vec<SourceId>,
 }
 
+impl Missed {
+    pub fn is_empty(&self) -> bool {
+        self.lapsed.is_empty() && self.untold.is_empty() && self.emptied.is_empty()
+    }
+}
+
 impl<'f, 'a> Following<'f, 'a> {
     pub fn new(
         status: &'f Status,

@@ -70,8 +70,10 @@ pub(super) enum Private {
     /// Beside a vote in favour, once the transaction has been aborted.
     Abort(ClusterTime, TransactionId),
     Record(Position),
-    /// Beside a pending prepare that locks only some tables: which.
+    /// Beside a pending round of an earlier release: the tables that it locks.
     Scope(Position),
+    /// Beside any later prepare that is pending.
+    Terms(Position),
     /// The bookmarks of the [trail](super::trail).
     Trail,
     /// One of its pieces, with the size of all before.
@@ -128,6 +130,7 @@ impl Layout {
                 key(&[b"v", &time.0.to_be_bytes(), &id.0.to_be_bytes(), b"a"])
             }
             Private::Scope(position) => key(&[b"n", &position.0.to_be_bytes()]),
+            Private::Terms(position) => key(&[b"q", &position.0.to_be_bytes()]),
             Private::Trail => key(&[b"z"]),
             Private::Piece(position, offset) => {
                 key(&[b"y", &position.0.to_be_bytes(), &offset.to_be_bytes()])

@@ -6,6 +6,7 @@
 //! - An entry changes tables and the sources stored with them atomically.
 //! - While a prepare is pending, nothing else writes to the shard-key values that it locks, but in tables that
 //!   have nothing to do with its own. So its changes commute with all that is logged meanwhile, and the cut may pass over it.
+//!   Only a prepare may [follow](line) it, and is never committed or stored before it.
 //! - An entry takes bounded time and memory, whatever a client has put in it ([`allowance`]).
 //!
 //! The machine knows nothing of epochs. A caller brings the moment or span that it wants to a
@@ -24,6 +25,7 @@ mod frozen;
 mod install;
 mod lapse;
 mod layout;
+mod line;
 mod log;
 mod lookup;
 mod loss;
@@ -78,7 +80,7 @@ use self::reader::Shared;
 use self::requests::Requests;
 pub(crate) use self::shape::Arena;
 use self::split::Halves;
-pub use self::status::{Division, Extent, Locks, Pending, Progress, Stage, Status};
+pub use self::status::{Division, Extent, Locks, Pending, Progress, Share, Stage, Status, Terms};
 pub use self::trail::RowChange;
 use self::trail::Trail;
 pub(crate) use self::trail::{Piece, RowChanges, Spot, TrailPage};
@@ -201,7 +203,8 @@ impl Machine for ShardMachine {
     }
 
     fn stands_alone(command: &Command) -> bool {
-        matches!(command, Command::Prepare(_) | Command::Split(_) | Command::Cede(_))
+        command.prepare().is_some()
+            || matches!(command, Command::Split(_) | Command::Cede(_))
             // A bookmark is between two entries.
             || matches!(command, Command::Keep { .. })
     }
@@ -210,7 +213,9 @@ impl Machine for ShardMachine {
         match command {
             Command::Write(_) | Command::Ingest(_) | Command::Trim { .. } => Haste::Patient,
             // Whoever waits for a prepare's locks is proposed after its outcome, and takes that along.
-            Command::Prepare(_) | Command::Resolve(_) => Haste::Patient,
+            Command::Prepare(_) | Command::PrepareByTable { .. } | Command::Resolve(_) => {
+                Haste::Patient
+            }
             _ => Haste::Prompt,
         }
     }
@@ -279,8 +284,11 @@ impl State {
             let prepared = record.and_then(|record| record.prepared);
             let prepared = prepared.ok_or_else(|| corrupt("a pending prepare is missing"))?;
             let (transaction, locks) = (prepared.transaction, prepared.locks);
-            let tables = layout.load(store, Private::Scope(position))?;
-            pending.insert(position, Arc::new(Pending { transaction, locks, tables }));
+            let terms = match layout.load(store, Private::Terms(position))? {
+                Some(terms) => terms,
+                None => Terms::of_scope(layout.load(store, Private::Scope(position))?),
+            };
+            pending.insert(position, Arc::new(Pending { transaction, locks, terms }));
         }
         let whole =
             Extent { last: *layout.hashes().end(), home: layout.home(), ..Extent::default() };

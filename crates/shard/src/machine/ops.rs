@@ -42,16 +42,19 @@ impl From<store::Error> for Stop {
     }
 }
 
-/// Runs all of `ops` or none. `participants` are the shards of their transaction, if they have one.
+/// The shards of some ops' transaction, if they have one, and the prepares that it [follows](super::line), in order.
+type Company<'a> = (&'a [ShardId], &'a [Position]);
+
+/// Runs all of `ops` or none.
 pub(super) fn run(
     ops: &[Op],
-    participants: &[ShardId],
+    company: Company,
     (status, derivers): (&Status, &Derivers),
     shared: &Shared,
     edits: &mut Edits,
     allowance: &mut Allowance,
 ) -> store::Result<WriteResult> {
-    if let Err(failure) = admit(ops, participants, status, derivers) {
+    if let Err(failure) = admit(ops, company, status, derivers) {
         return Ok(Err(failure));
     }
     allowance.run(ops, || run_admitted(ops, status, shared, edits))
@@ -88,9 +91,27 @@ fn run_admitted(
 }
 
 /// What ops that have run must lock.
-pub(super) fn locks(ops: &[Op], status: &Status) -> Locks {
+pub(super) fn locks<'a>(ops: impl IntoIterator<Item = &'a Op>, status: &Status) -> Locks {
     let lock = |op: &Op| (op.shard_hash(&status.catalog.tables[&op.table]), shares(op));
-    Locks::of_sharing(ops.iter().map(lock))
+    Locks::of_sharing(ops.into_iter().map(lock))
+}
+
+/// The prepares that bar one of `ops`, oldest first.
+pub(super) fn holders<'a>(
+    ops: &[Op],
+    (status, derivers): (&'a Status, &Derivers),
+) -> SmallVec<[(Position, &'a Pending); 8]> {
+    let mut rivals = rivals(ops, status);
+    let hashed = |op: &'_ Op| {
+        Some((op.table, op.shard_hash(status.catalog.tables.get(&op.table)?), shares(op)))
+    };
+    let ops = SmallVec::<[_; 8]>::from_iter(ops.iter().filter_map(hashed));
+    rivals.retain(|(_, it)| {
+        ops.iter().any(|&(table, hash, shares)| {
+            it.bars(hash, shares, |it| derivers.are_joined(it, table))
+        })
+    });
+    rivals
 }
 
 /// The children of one parent change nothing there, so they need not wait for each other.
@@ -100,7 +121,7 @@ fn shares(op: &Op) -> bool {
 
 fn admit(
     ops: &[Op],
-    participants: &[ShardId],
+    (participants, followed): Company,
     status: &Status,
     derivers: &Derivers,
 ) -> Result<(), Failure> {
@@ -109,7 +130,8 @@ fn admit(
         Some(Expect::Barred(bar)) => return Err((*bar).into()),
         _ => {}
     }
-    let rivals = rivals(ops, status);
+    let mut rivals = rivals(ops, status);
+    rivals.retain(|(at, _)| followed.binary_search(at).is_err());
     for op in ops {
         let table = status.catalog.tables.get(&op.table);
         let table = table.filter(|table| table.revision == op.revision).ok_or(Failure::Stale)?;

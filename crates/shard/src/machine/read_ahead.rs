@@ -20,7 +20,9 @@ const MOST_KEYS: usize = 1024;
 pub(super) fn for_commands(commands: &[Command], state: &State, store: &dyn Reader) {
     let mut keys = BTreeSet::new();
     // A bulk load proves a whole run of keys absent with one seek.
-    for op in commands.iter().flat_map(ops).take(MOST_KEYS).filter(|op| !op.loading) {
+    for op in
+        commands.iter().flat_map(Command::writes).flatten().take(MOST_KEYS).filter(|op| !op.loading)
+    {
         let table = state.status.catalog.tables.get(&op.table);
         let Some(key) = table.and_then(|table| row_key(op, table)) else { continue };
         let derivers = state.derivers.reading([op.table.0]);
@@ -32,15 +34,6 @@ pub(super) fn for_commands(commands: &[Command], state: &State, store: &dyn Read
         }
     }
     keys.iter().for_each(|key| _ = without_waiting(|| store.get(key)));
-}
-
-fn ops(command: &Command) -> impl Iterator<Item = &Op> {
-    let (requests, prepared) = match command {
-        Command::Write(requests) => (&requests[..], &[][..]),
-        Command::Prepare(prepare) => (&[][..], &prepare.ops[..]),
-        _ => (&[][..], &[][..]),
-    };
-    requests.iter().flat_map(|request| &request.writes).flatten().chain(prepared)
 }
 
 /// Where the op's row is stored, if it names just one.

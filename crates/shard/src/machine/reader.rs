@@ -292,7 +292,7 @@ impl Reader {
             }
             let mut reporter = ReportMaker::new(after, status.visible);
             self.0.visit_records(after, status.visible, |record| reporter.add(record))?;
-            Ok(Some(reporter.finish(&status.catalog, inline, naming)))
+            Ok(Some(reporter.finish(status, inline, naming)))
         })
     }
 

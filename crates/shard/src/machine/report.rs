@@ -9,13 +9,15 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use rustc_hash::FxHashSet;
-use tributary_epoch::{Digest, Naming, Position, Prepare, Report, Roster, Transaction, Vote};
+use tributary_epoch::{
+    Choice, Digest, Naming, Position, Prepare, Report, Roster, Transaction, Vote,
+};
 use tributary_schema::{
     Catalog, ChangeList, ChangeRef, KeyChangesRef, KeyHash, Source, SourceId, SourceKind,
 };
 
 use super::log::{Logged, Record, Untold};
-use crate::KeyChanges;
+use crate::{KeyChanges, Status};
 
 /// A report ends once it has this many changes, which also bounds a pull of its span.
 const MAX_CHANGES: usize = 32 * 1024;
@@ -89,10 +91,10 @@ impl ReportMaker {
     }
 
     /// `inline` is the most bytes of key, places and rows that may ride in a notice.
-    pub fn finish(self, catalog: &Catalog, inline: usize, naming: Naming) -> Report {
+    pub fn finish(self, status: &Status, inline: usize, naming: Naming) -> Report {
         let records = || self.records.iter();
         let bulk: Vec<SourceId> = records().flat_map(|it| it.bulk.iter().copied()).collect();
-        let telling = Telling { catalog, inline, naming };
+        let telling = Telling { catalog: &status.catalog, inline, naming };
         let entries = records().map(|it| Entry { changes: &it.changes, loading: it.loading });
         let lapsed = records().flat_map(|it| &it.lapsed);
         let untold = records().flat_map(|it| it.plainly_untold());
@@ -100,7 +102,7 @@ impl ReportMaker {
             after: self.after,
             through: self.through,
             digest: digest(&entries.collect::<Vec<_>>(), &bulk, lapsed, untold, telling),
-            votes: records().flat_map(|record| votes(record, telling)).collect(),
+            votes: records().flat_map(|record| votes(record, status, telling)).collect(),
             resolved: records().flat_map(|it| it.resolved.iter().copied()).collect(),
             backfilled: records().flat_map(|it| it.backfilled.iter().copied()).collect(),
             birth: self.records.last().and_then(|it| it.birth.clone()),
@@ -108,7 +110,7 @@ impl ReportMaker {
     }
 }
 
-fn votes(record: &Record, mut telling: Telling) -> impl Iterator<Item = Vote> {
+fn votes(record: &Record, status: &Status, mut telling: Telling) -> impl Iterator<Item = Vote> {
     let prepare = record.prepared.as_ref().map(|prepared| {
         // All the shards' rosters come together in the frame that commits it.
         let Transaction { id, participants, .. } = &prepared.transaction;
@@ -117,11 +119,16 @@ fn votes(record: &Record, mut telling: Telling) -> impl Iterator<Item = Vote> {
         telling.naming.noticed *= usize::from(!id.is_round());
         let entry = Entry { changes: &prepared.changes, loading: record.loading };
         let digest = digest(&[entry], &[], prepared.lapsed.iter(), record.untold.iter(), telling);
-        let prepare = Some(Prepare { position: record.position, digest });
-        Vote { transaction: prepared.transaction.clone(), prepare }
+        let prepare = Prepare { position: record.position, digest };
+        // It is pending until the sequencer has had its vote.
+        let choice = match status.pending.get(&record.position).map(|it| &it.terms.after) {
+            Some(after) if !after.is_empty() => Choice::After(prepare, after.clone()),
+            _ => Choice::For(prepare),
+        };
+        Vote { transaction: prepared.transaction.clone(), choice }
     });
     let refusals = record.refused.iter().cloned();
-    refusals.map(|transaction| Vote { transaction, prepare: None }).chain(prepare)
+    refusals.map(|transaction| Vote { transaction, choice: Choice::Against }).chain(prepare)
 }
 
 /// Adds the net of what some entries, in order, did to one key, unless that is nothing.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tributary_epoch::{ClusterTime, Epoch, Position, ShardId, Split, Transaction};
+use tributary_epoch::{ClusterTime, Epoch, Position, ShardId, Split, Transaction, TransactionId};
 use tributary_schema::{Catalog, Definition, Input, Map, SourceId, TableId};
 
 use super::mend::Mending;
@@ -73,9 +73,29 @@ pub struct Division {
 pub struct Pending {
     pub transaction: Transaction,
     pub locks: Locks,
-    /// A [round](tributary_epoch::TransactionId) holds its locks for long, so they are only for the tables of
-    /// its ops, and for those that some source reads together with one of them. `None` stands for every table.
-    pub tables: Option<Vec<TableId>>,
+    pub terms: Terms,
+}
+
+/// What a pending prepare keeps others from, and what it rests on.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Terms {
+    /// Its locks are only for the tables of its ops, and for those that some source reads together with one of them.
+    /// `None` stands for every table.
+    pub shares: Option<Vec<Share>>,
+    /// Whether others may [follow](super::line) it.
+    pub is_in_line: bool,
+    /// Those whose rows it has built on, less any that one of them follows.
+    pub after: Vec<TransactionId>,
+    /// One of those has been aborted here, so it will be too.
+    pub is_stranded: bool,
+}
+
+/// A prepare's locks in one table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Share {
+    pub table: TableId,
+    /// `None` for all that it has.
+    pub locks: Option<Locks>,
 }
 
 /// Shard-key values, by hash and across tables, since a source may join any rows that share one.
@@ -125,6 +145,11 @@ impl Status {
         stages.any(|stage| matches!(stage, Stage::Filling { .. } | Stage::Refilling { .. }))
     }
 
+    /// Whether a prepare may [follow](super::line) another. The earlier may lack the changes of a source that is not ready.
+    pub fn takes_lines(&self) -> bool {
+        self.unready.is_empty() && self.division.is_none()
+    }
+
     /// Whether a source reads a tally that is [hollow](super::untold), and so can be neither derived nor filled.
     pub(super) fn reads_hollow(&self, source: SourceId) -> bool {
         let Definition { base, attachments, .. } = &self.catalog.sources[&source].definition;
@@ -145,11 +170,25 @@ impl Pending {
     /// Whether it locks `hash`, or any hash if that is `None`. If it locks only some tables, `matters` says whether
     /// a write to one of those can meet the caller's.
     pub fn bars(&self, hash: Option<u32>, shares: bool, matters: impl Fn(TableId) -> bool) -> bool {
-        self.locks.bar(hash, shares)
-            && self
-                .tables
-                .as_ref()
-                .is_none_or(|it| hash.is_none() || it.iter().any(|it| matters(*it)))
+        hash.is_none() || self.has_locks(|locks| locks.bar(hash, shares), matters)
+    }
+
+    /// Whether its locks in a table that `matters` pass a test, which more locks would pass too.
+    pub fn has_locks(
+        &self,
+        test: impl Fn(&Locks) -> bool,
+        matters: impl Fn(TableId) -> bool,
+    ) -> bool {
+        let passes = |it: &Share| it.locks.as_ref().is_none_or(&test) && matters(it.table);
+        test(&self.locks) && self.terms.shares.as_ref().is_none_or(|it| it.iter().any(passes))
+    }
+}
+
+impl Terms {
+    /// Those of a prepare of an earlier release, which has the same locks in all of its `tables`.
+    pub(super) fn of_scope(tables: Option<Vec<TableId>>) -> Self {
+        let share = |table| Share { table, locks: None };
+        Terms { shares: tables.map(|it| it.into_iter().map(share).collect()), ..Terms::default() }
     }
 }
 

@@ -20,15 +20,36 @@ use super::derive::Deriver;
 use super::edits::{Edited, Edits, Wipe};
 use super::lapse::{Following, Missed};
 use super::layout::{Private, corrupt, encode, space_of};
-use super::log::{PreparedRows, Record};
-use super::status::{Pending, Stage};
+use super::line::Ground;
+use super::log::{Logged, PreparedRows, Record};
+use super::status::{Pending, Share, Stage, Status, Terms};
 use super::{State, ops, trail};
-use crate::{Applied, Command, Failure, Locks, Prepare, WriteResult};
+use crate::{Applied, Command, Failure, Locks, Op, Prepare, WriteResult};
 
 /// Further prepares are refused.
 const MAX_PENDING: usize = 1024;
 /// The same for the rounds of [long](tributary_epoch::TransactionId::is_long) writes, which are counted apart.
 const MAX_LONG_PENDING: usize = 4 * TransactionId::MOST_ROUNDS;
+
+/// How a prepare locks.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Manner {
+    /// As a [`Command::Prepare`].
+    Earlier,
+    Alone,
+    /// It may [follow](super::line) others.
+    InLine,
+}
+
+/// The locks of ops that have run, in each of their tables.
+fn shares(ops: &[Op], status: &Status) -> Vec<Share> {
+    let tables = BTreeSet::from_iter(ops.iter().map(|op| op.table));
+    let share = |&table: &TableId| {
+        let own = || ops::locks(ops.iter().filter(|op| op.table == table), status);
+        Share { table, locks: (tables.len() > 1).then(own) }
+    };
+    tables.iter().map(share).collect()
+}
 
 /// All that the last prepare would store, for as long as its outcome would derive just the same. It
 /// is only in memory, and replicas need not agree on whether they have one.
@@ -40,10 +61,11 @@ pub(super) struct Rehearsal {
 impl Rehearsal {
     /// Whether a command leaves alone all that a prepare reads. Outcomes see to this themselves.
     pub fn outlasts(command: &Command) -> bool {
-        use Command::{Ingest, Keep, Prepare, Refuse, Register, Resolve, Trim};
+        use Command::{Ingest, Keep, Prepare, PrepareByTable, Refuse, Register, Resolve, Trim};
         matches!(
             command,
             Prepare(_)
+                | PrepareByTable { .. }
                 | Refuse(_)
                 | Resolve(_)
                 | Ingest(_)
@@ -54,8 +76,25 @@ impl Rehearsal {
     }
 }
 
+/// A record, from wherever it was at hand.
+pub(super) enum Kept {
+    Decoded(Arc<Logged>),
+    Stored(Box<Record>),
+}
+
+impl std::ops::Deref for Kept {
+    type Target = Record;
+
+    fn deref(&self) -> &Record {
+        match self {
+            Kept::Decoded(record) => record,
+            Kept::Stored(record) => record,
+        }
+    }
+}
+
 impl Applier<'_> {
-    pub(super) fn prepare(&mut self, prepare: Prepare) -> Result<Applied> {
+    pub(super) fn prepare(&mut self, prepare: Prepare, manner: Manner) -> Result<Applied> {
         let Prepare { transaction, last_try, ops } = prepare;
         let (pending, is_long) = (&self.state.status.pending, transaction.id.is_long());
         let most = if is_long { MAX_LONG_PENDING } else { MAX_PENDING };
@@ -65,17 +104,21 @@ impl Applier<'_> {
         } else if let Some(vote) = self.earlier_vote(&transaction)? {
             return Ok(vote);
         }
+        let ground =
+            if manner == Manner::InLine { self.ground_for(&ops)? } else { Ground::default() };
+        // Whatever keeps it from following, it may yet run once they are decided.
+        let wait = ground.prepares.last().map(|&holder| Failure::Locked { holder });
         let State { status, derivers, rehearsal, .. } = &mut *self.state;
-        let layout = &self.shared.layout;
-        let mut edits = Edits::new(self.batch, &*self.shared.store);
+        let (layout, store) = (&self.shared.layout, &*self.shared.store);
+        let below = [self.batch.over(store), self.batch.over(store.for_lookups())];
+        let mut edits = Edits::above(&ground.rows, [&below[0], &below[1]]);
         edits.expect(ops.iter(), &status.catalog)?;
-        let (shards, allowance) = (&transaction.participants, &mut self.allowance);
+        let (company, allowance) =
+            ((&transaction.participants[..], &ground.prepares[..]), &mut self.allowance);
         let result =
-            ops::run(&ops, shards, (status, derivers), self.shared, &mut edits, allowance)?;
-        if matches!(result, Err(Failure::Locked { .. })) && !last_try {
-            return Ok(Applied::Voted { position: status.visible, result });
-        } else if result.is_err() {
-            return Ok(self.vote(transaction, result));
+            ops::run(&ops, company, (status, derivers), self.shared, &mut edits, allowance)?;
+        if let Err(failure) = result {
+            return Ok(self.turn_down(transaction, wait.unwrap_or(failure), last_try));
         }
 
         let (rows, wiped) = (edits.images(), edits.wiped_tables());
@@ -84,11 +127,14 @@ impl Applier<'_> {
         let mut following =
             Following::new(status, &mut edits, &mut self.effort, self.shared.naming);
         let changes = following.follow_all(derivers, layout, |it| !it.is_filling(), |_, _| true)?;
-        let Missed { lapsed, untold, emptied } = following.missed;
+        let is_told = following.missed.is_empty();
+        let Missed { lapsed, untold, .. } = following.missed;
+        if let Some(wait) = wait.filter(|_| !is_told) {
+            return Ok(self.turn_down(transaction, wait, last_try));
+        }
         // Otherwise the outcome has more to do than this did.
-        let is_whole = lapsed.is_empty()
-            && untold.is_empty()
-            && emptied.is_empty()
+        let is_whole = is_told
+            && ground.prepares.is_empty()
             && wiped.is_empty()
             && status.division.is_none()
             && !status.is_backfilling();
@@ -98,16 +144,32 @@ impl Applier<'_> {
             status
                 .pending
                 .values()
-                .all(|other| other.tables.is_some() || !other.locks.overlap(&locks)),
+                .all(|other| other.terms.shares.is_some() || !other.locks.overlap(&locks)),
             "two prepares never lock one key"
         );
-        let is_narrow = transaction.id.is_round() && locks != Locks::All;
-        let tables =
-            is_narrow.then(|| Vec::from_iter(BTreeSet::from_iter(ops.iter().map(|op| op.table))));
-        if let Some(tables) = &tables {
-            self.batch.put(layout.private(Private::Scope(self.position)), encode(tables));
-        }
-        let pending = Pending { transaction: transaction.clone(), locks: locks.clone(), tables };
+        let is_narrow = locks != Locks::All;
+        let terms = if manner == Manner::Earlier {
+            let tables = || Vec::from_iter(BTreeSet::from_iter(ops.iter().map(|op| op.table)));
+            let tables = (is_narrow && transaction.id.is_round()).then(tables);
+            if let Some(tables) = &tables {
+                self.batch.put(layout.private(Private::Scope(self.position)), encode(tables));
+            }
+            Terms::of_scope(tables)
+        } else {
+            let terms = Terms {
+                shares: is_narrow.then(|| shares(&ops, status)),
+                is_in_line: manner == Manner::InLine && is_narrow && is_told,
+                after: ground.after,
+                is_stranded: false,
+            };
+            self.batch.set(
+                &layout.private(Private::Terms(self.position)),
+                Some(&encode(&terms)),
+                true,
+            );
+            terms
+        };
+        let pending = Pending { transaction: transaction.clone(), locks: locks.clone(), terms };
         Arc::make_mut(&mut status.pending).insert(self.position, Arc::new(pending));
         self.record.untold = untold;
         self.record.prepared = Some(PreparedRows {
@@ -120,6 +182,16 @@ impl Applier<'_> {
         });
         self.extend_trail(pieces);
         Ok(self.vote(transaction, result))
+    }
+
+    /// One that has met a lock may be proposed again.
+    fn turn_down(&mut self, transaction: Transaction, failure: Failure, last_try: bool) -> Applied {
+        match failure {
+            Failure::Locked { .. } if !last_try => {
+                Applied::Voted { position: self.state.status.visible, result: Err(failure) }
+            }
+            _ => self.vote(transaction, Err(failure)),
+        }
     }
 
     pub(super) fn refuse(&mut self, transaction: Transaction) -> Result<Applied> {
@@ -152,7 +224,7 @@ impl Applier<'_> {
 
     pub(super) fn resolve(&mut self, unresolved: &Unresolved) -> Result<()> {
         let Unresolved { transaction, prepare, outcome } = *unresolved;
-        let pending = &mut self.state.status.pending;
+        let pending = &self.state.status.pending;
         if pending.get(&prepare).is_none_or(|pending| pending.transaction.id != transaction) {
             // The sequencer lists a prepare that was lost until it hears this.
             self.record
@@ -160,8 +232,17 @@ impl Applier<'_> {
                 .extend((prepare <= self.state.status.lost_through).then_some(transaction));
             return Ok(());
         }
-        let released = Arc::make_mut(pending).remove(&prepare);
-        if released.as_ref().is_some_and(|it| it.tables.is_some()) {
+        if outcome == Outcome::Aborted {
+            self.strand_followers(transaction);
+        } else {
+            // They have committed too, but the entry that said so may have gone astray.
+            for (prepare, transaction) in self.ahead_of(prepare) {
+                self.resolve(&Unresolved { transaction, prepare, outcome })?;
+            }
+        }
+        let released = Arc::make_mut(&mut self.state.status.pending).remove(&prepare);
+        self.batch.delete(self.shared.layout.private(Private::Terms(prepare)));
+        if transaction.is_round() {
             self.batch.delete(self.shared.layout.private(Private::Scope(prepare)));
         }
         self.record.resolved.push(transaction);
@@ -187,20 +268,22 @@ impl Applier<'_> {
         Ok(())
     }
 
+    pub(super) fn record_of_pending(&self, prepare: Position) -> Result<Kept> {
+        let (layout, below) = (&self.shared.layout, self.batch.over(&*self.shared.store));
+        let record = match self.shared.log.decoded(prepare) {
+            Some(decoded) => Some(Kept::Decoded(decoded)),
+            None => layout.load(&below, Private::Record(prepare))?.map(Kept::Stored),
+        };
+        record
+            .filter(|it| it.prepared.is_some())
+            .ok_or_else(|| corrupt("a pending prepare is missing"))
+    }
+
     /// What a prepare's rows do to the shard as it is now, and the sources that cannot follow them.
     fn derive(&mut self, prepare: Position) -> Result<(Edited, Missed)> {
-        let decoded = self.shared.log.decoded(prepare);
-        let stored: Option<Record> = match decoded {
-            Some(_) => None,
-            None => {
-                let below = self.batch.over(&*self.shared.store);
-                self.shared.layout.load(&below, Private::Record(prepare))?
-            }
-        };
-        let record = decoded.as_deref().map(|it| &**it).or(stored.as_ref());
-        let untold = record.iter().flat_map(|record| &record.untold).cloned().collect();
-        let prepared = record.and_then(|record| record.prepared.as_ref());
-        let prepared = prepared.ok_or_else(|| corrupt("a pending prepare is missing"))?;
+        let record = self.record_of_pending(prepare)?;
+        let (untold, prepared) =
+            (record.untold.clone(), record.prepared.as_ref().expect("it is a prepare's"));
 
         let State { status, derivers, halves, .. } = &mut *self.state;
         let mut edits = Edits::new(self.batch, &*self.shared.store);

@@ -50,15 +50,8 @@ fn follow(catalog: &mut Arc<Catalog>, command: &Command) {
 
 /// Each with its transaction, if that spans shards.
 fn ops(command: &Command) -> Vec<(&Op, Option<u128>)> {
-    match command {
-        Command::Write(requests) => {
-            requests.iter().flat_map(|it| &it.writes).flatten().map(|op| (op, None)).collect()
-        }
-        Command::Prepare(prepare) => {
-            prepare.ops.iter().map(|op| (op, Some(prepare.transaction.id.0))).collect()
-        }
-        _ => Vec::new(),
-    }
+    let transaction = command.prepare().map(|it| it.transaction.id.0);
+    command.writes().flatten().map(|op| (op, transaction)).collect()
 }
 
 fn describe(op: &Op, catalog: &Catalog) -> Option<Json> {

@@ -25,7 +25,11 @@ pub(super) async fn audit(
     committed.retain(|id| {
         before.contains(id) && status.pending.values().all(|it| it.transaction.id != *id)
     });
+    let pending = || status.pending.values();
+    let lines = pending().flat_map(|it| it.terms.after.iter().map(|id| (*id, it.transaction.id)));
     Some(Findings {
+        lines: lines.collect(),
+        stranded: pending().filter(|it| it.terms.is_stranded).map(|it| it.transaction.id).collect(),
         position: status.applied,
         visible: status.visible,
         term,

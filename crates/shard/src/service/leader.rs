@@ -17,7 +17,9 @@ use std::time::Duration;
 
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
-use tributary_epoch::{ClusterTime, Ingestion, Load, Outcome, Position, Reporter, ShardId, Split};
+use tributary_epoch::{
+    ClusterTime, Ingestion, Load, NodeId, Outcome, Position, Reporter, ShardId, Split, Unresolved,
+};
 use tributary_host::{Bug, watch};
 use tributary_replica::{Proposal, ProposeError};
 use tributary_schema::{Catalog, Delta};
@@ -26,6 +28,7 @@ use super::backfill::Backfill;
 use super::ingest::Ingester;
 use super::locking::{LockCall, Locking};
 use super::loss::{is_untold, lost_split, make_known};
+use super::orphans::Orphans;
 use super::queue::{Candidate, Job, Queue, Write};
 use super::renew::renew_lapsed;
 use super::rewrites::Rewrites;
@@ -35,7 +38,7 @@ use super::spares::drop_spares;
 use super::{Context, Task};
 use crate::locks::{Input, Reopenings};
 use crate::messages::{Ballot, Clock, Declined, Results};
-use crate::{Applied, Command, Locks, Op, ReadFailure, Status};
+use crate::{Applied, Command, Locks, Op, ReadFailure};
 
 /// Calls that are proposed or queued on locks. More are declined.
 const MAX_JOBS: usize = 8192;
@@ -43,6 +46,8 @@ const MAX_JOBS: usize = 8192;
 const JOBS_PER_TURN: usize = 64;
 /// How soon to look again while something is waiting.
 const TICK: Duration = Duration::from_millis(10);
+/// How long the outcome of a commit waits for an entry to ride with. Readers do without it, so it need cost no sync and no epoch.
+const RIDE: Duration = Duration::from_millis(20);
 /// A trim deletes ranges, and each of those slows the store's reads until it is compacted.
 const TRIM_INTERVAL: Duration = Duration::from_secs(10);
 /// A larger change log stops waiting for the indexes that lag, which are then rebuilt.
@@ -77,6 +82,9 @@ pub(super) struct Leader<'a> {
     locking: Locking<'a>,
     /// The prepares whose outcomes are proposed or put off, and not yet known to be applied.
     resolving: BTreeSet<Position>,
+    /// Those of them that wait for the next proposal, and until when.
+    riding: Option<(Vec<Unresolved>, Instant)>,
+    orphans: Orphans,
     rounds: Rounds,
     /// The newest catalog that is logged or proposed.
     catalog: Arc<Catalog>,
@@ -113,6 +121,8 @@ impl<'a> Leader<'a> {
             rewrites: Rewrites::new(context.shard.id, context.reader.status().visible),
             locking: Locking::new(context, term, reopenings),
             resolving: BTreeSet::new(),
+            riding: None,
+            orphans: Orphans::new(),
             rounds: Rounds::default(),
             catalog: context.reader.status().catalog.clone(),
             doubts_catalog: false,
@@ -153,6 +163,7 @@ impl<'a> Leader<'a> {
                     alarm.as_mut().reset(self.next_trim);
                 }
                 () = self.reporter.changed() => self.resolve(),
+                Some(gateway) = self.orphans.next_gone() => self.abort_all_of(gateway),
                 Ok(()) = schema.changed() => self.install_catalog(),
                 Ok(()) = membership.changed() => self.take_order(),
                 Ok(()) = ingested.changed() => self.pass_on(&ingested.borrow()),
@@ -180,6 +191,7 @@ impl<'a> Leader<'a> {
     }
 
     fn propose(&mut self, command: &Command, purpose: Purpose) {
+        self.log_outcomes();
         self.proposals.push_back((self.context.group.propose_in_term(self.term, command), purpose));
     }
 
@@ -209,6 +221,7 @@ impl<'a> Leader<'a> {
     }
 
     fn admit(&mut self, mut job: Job) {
+        job.transaction().inspect(|id| self.orphans.hear(id.gateway(), self.context));
         let watch = job.watch();
         watch.reading = self.latest_on(watch.clock).map(|time| (time, Instant::now()));
         if job.catalog() > self.catalog.version {
@@ -245,6 +258,7 @@ impl<'a> Leader<'a> {
     /// A prepare shares the tick with other writes, unless its rows are fought over: locks pass from
     /// one transaction to the next only as fast as each is prepared.
     fn propose_job(&mut self, job: Job, has_waited: bool) {
+        self.log_outcomes();
         let is_contested = matches!(job, Job::Vote(_)) && (has_waited || self.queue.len() > 0);
         let mut job = match job {
             Job::Vote(mut candidate) if self.is_doomed(&candidate) || self.is_draining() => {
@@ -262,16 +276,17 @@ impl<'a> Leader<'a> {
                 Job::Write(write)
             }
         };
+        let prepare = job.transaction();
+        let way = Way {
+            context: self.context,
+            catalog: &self.catalog,
+            proposals: &self.proposals,
+            queue: &self.queue,
+            is_leaving: &|it| self.resolving.contains(&it) && !self.rounds.is_put_off(it),
+        };
         job.bar(|write, is_new| {
-            let is_clear = || {
-                !meets_a_prepare(
-                    write.0,
-                    &self.catalog,
-                    &self.proposals,
-                    &self.context.reader.status(),
-                ) || self.context.host.has_bug(Bug::HandedOnPastPrepare)
-            };
-            self.locking.screen(write, &self.catalog, self.splitting, || is_new && is_clear())
+            let will_run = || is_new && way.is_clear(write.0, prepare.is_some());
+            self.locking.screen(write, &self.catalog, (self.splitting, prepare), will_run)
         });
         self.locking.tell(Input::Proposed);
         let (Job::Write(Write { command, .. }) | Job::Vote(Candidate { command, .. })) = &mut job;
@@ -338,7 +353,10 @@ impl<'a> Leader<'a> {
 
     fn on_job_reply(&mut self, reply: Result<Applied, ProposeError>, job: Job) {
         if job.has_faltered(reply.as_ref().ok()) {
-            self.locking.tell(Input::Faltered);
+            match job.transaction() {
+                Some(id) => self.locking.tell(Input::Ended(&|it| (it == id).then_some(false))),
+                None => self.locking.tell(Input::Faltered),
+            }
         }
         let (reader, resolving) = (&self.context.reader, &self.resolving);
         let is_proposed = |it| resolving.contains(&it) && !self.rounds.is_put_off(it);
@@ -377,7 +395,7 @@ impl<'a> Leader<'a> {
         again.into_iter().for_each(|job| self.propose_job(job, true));
     }
 
-    /// Logs the outcomes that epochs have decided, followed by whatever waits for those locks.
+    /// Takes the outcomes that epochs have decided. They are logged at once if somebody may be waiting for that.
     fn resolve(&mut self) {
         let status = self.context.reader.status();
         let mut outcomes = self.reporter.unresolved();
@@ -392,6 +410,12 @@ impl<'a> Leader<'a> {
                 self.locking.tell(Input::Committed(epoch));
             }
         }
+        let bugs = [Bug::AbortedRowHandedOn, Bug::FollowerOvertakes];
+        if !outcomes.is_empty() && !bugs.into_iter().any(|it| self.context.host.has_bug(it)) {
+            let fate = |it: &Unresolved| (it.transaction, it.outcome != Outcome::Aborted);
+            let fates = BTreeMap::from_iter(outcomes.iter().map(fate));
+            self.locking.tell(Input::Ended(&|id| fates.get(&id).copied()));
+        }
         let (catalog, host) = (self.catalog.version, &self.context.host);
         for later in outcomes.extract_if(.., |it| self.rounds.put_off(it, catalog, host)) {
             self.queue.note_decided(later.transaction);
@@ -401,13 +425,39 @@ impl<'a> Leader<'a> {
         outcomes.extend(
             self.rounds.next((catalog, host), |it| are_awaited || self.queue.waits_for(it)),
         );
-        if outcomes.is_empty() {
-            return;
+        // A gateway tells of no other outcome until some shard has logged it.
+        let may_ride = |Unresolved { transaction, outcome, .. }: &Unresolved| {
+            *outcome != Outcome::Aborted && !transaction.is_staked() && !transaction.is_round()
+        };
+        let is_urgent = are_awaited || self.queue.len() > 0 || !outcomes.iter().all(may_ride);
+        if !outcomes.is_empty() {
+            let (riding, _) = self.riding.get_or_insert((Vec::new(), Instant::now() + RIDE));
+            riding.append(&mut outcomes);
         }
-        let prepares: Vec<_> = outcomes.iter().map(|outcome| outcome.prepare).collect();
-        let released = self.queue.release(|holder| prepares.contains(&holder));
-        self.propose(&Command::Resolve(outcomes), Purpose::Resolve(prepares));
+        let is_due = |(_, until): &&(_, Instant)| is_urgent || Instant::now() >= *until;
+        let Some((due, _)) = self.riding.as_ref().filter(is_due) else { return };
+        let released = self.queue.release(|holder| due.iter().any(|it| it.prepare == holder));
+        self.log_outcomes();
         released.into_iter().for_each(|job| self.propose_job(job, true));
+    }
+
+    /// Proposes those that ride. Nothing is queued on them, since whoever meets their locks is proposed again at once.
+    fn log_outcomes(&mut self) {
+        let Some((mut outcomes, _)) = self.riding.take() else { return };
+        outcomes.sort_unstable_by_key(|it| it.prepare);
+        let prepares = outcomes.iter().map(|outcome| outcome.prepare).collect();
+        self.propose(&Command::Resolve(outcomes), Purpose::Resolve(prepares));
+    }
+
+    fn abort_all_of(&mut self, gateway: NodeId) {
+        let status = self.context.reader.status();
+        let open = status.pending.iter().filter(|(at, _)| !self.resolving.contains(at));
+        let mut own = open.map(|(_, it)| &it.transaction).filter(|it| it.id.gateway() == gateway);
+        // One round's abort is that of them all.
+        let mut writes = BTreeSet::new();
+        while let Some(it) = own.find(|it| writes.insert(it.id.write())) {
+            self.reporter.abort(it.clone());
+        }
     }
 
     fn install_catalog(&mut self) {
@@ -431,6 +481,7 @@ impl<'a> Leader<'a> {
         self.take_order();
         self.install_catalog();
         self.resolve();
+        self.orphans.look(self.context, |it| self.resolving.contains(&it));
         for job in self.queue.expire(self.context.cluster.now()) {
             self.propose_job(job, true);
         }
@@ -545,6 +596,8 @@ impl<'a> Leader<'a> {
         self.reporter.note_unanswered(self.proposals.len());
         let mut due = self.locking.next_tick().map_or(self.next_trim, |it| it.min(self.next_trim));
         due = self.rounds.due(&self.context.host).map_or(due, |it| it.min(due));
+        due = self.riding.as_ref().map_or(due, |(_, until)| due.min(*until));
+        due = self.orphans.due(&self.context.reader.status()).map_or(due, |it| it.min(due));
         if self.remiss || self.queue.len() > 0 {
             due = due.min(Instant::now() + TICK);
         }
@@ -560,7 +613,15 @@ impl<'a> Leader<'a> {
         while let Some(after) = self.reporter.next_after() {
             let Context { reader, cluster, .. } = self.context;
             match reader.report(after, cluster.inline_bytes(), cluster.naming()) {
-                Ok(Some(report)) => self.reporter.send(report),
+                Ok(Some(mut report)) => {
+                    if self.context.host.has_bug(Bug::FollowerCommitsAlone) {
+                        report
+                            .votes
+                            .iter_mut()
+                            .for_each(|it| it.choice = it.choice.prepare().cloned().into());
+                    }
+                    self.reporter.send(report)
+                }
                 Ok(None) => {
                     self.reporter.forget_demand();
                     return true;
@@ -579,21 +640,36 @@ impl<'a> Leader<'a> {
     }
 }
 
-/// Whether `ops` may find their keys locked by a prepare that is earlier in the log, and so be proposed again.
-fn meets_a_prepare(
-    ops: &[Op],
-    catalog: &Catalog,
-    proposals: &VecDeque<(Proposal<Applied>, Purpose)>,
-    status: &Status,
-) -> bool {
-    let proposed = proposals.iter().filter_map(|(_, purpose)| match purpose {
-        Purpose::Job { job, .. } => job.locks(),
-        _ => None,
-    });
-    let own = LazyCell::new(|| {
-        Locks::of(ops.iter().map(|op| op.shard_hash(catalog.tables.get(&op.table)?)))
-    });
-    status.pending.values().map(|it| &it.locks).chain(proposed).any(|locks| locks.overlap(&own))
+/// The prepares that are earlier in the log than the next proposal.
+struct Way<'a> {
+    context: &'a Context,
+    catalog: &'a Catalog,
+    proposals: &'a VecDeque<(Proposal<Applied>, Purpose)>,
+    queue: &'a Queue,
+    /// Whether one's outcome is proposed.
+    is_leaving: &'a dyn Fn(Position) -> bool,
+}
+
+impl Way<'_> {
+    /// Whether `ops` will not find their keys locked, and so be proposed again. If they `may_follow`, those that are in
+    /// line are no obstacle, unless somebody waits for them: a line would never end for that one.
+    fn is_clear(&self, ops: &[Op], may_follow: bool) -> bool {
+        let status = self.context.reader.status();
+        let may_follow = may_follow && status.takes_lines();
+        let proposed = self.proposals.iter().filter_map(|(_, purpose)| match purpose {
+            Purpose::Job { job, .. } if !(may_follow && job.is_in_line()) => job.locks(),
+            _ => None,
+        });
+        let pending = status.pending.iter().filter(|(at, it)| {
+            !(may_follow && it.terms.is_in_line && !self.queue.waits_for(**at)
+                || (self.is_leaving)(**at))
+        });
+        let own = LazyCell::new(|| {
+            Locks::of(ops.iter().map(|op| op.shard_hash(self.catalog.tables.get(&op.table)?)))
+        });
+        !pending.map(|(_, it)| &it.locks).chain(proposed).any(|locks| locks.overlap(&own))
+            || self.context.host.has_bug(Bug::HandedOnPastPrepare)
+    }
 }
 
 /// Waits for the oldest proposal, and takes with it those behind it that are also done.

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use tributary_epoch::{NodeId, Position};
+use tributary_epoch::{NodeId, Position, TransactionId};
 use tributary_host::{Bug, CallError, Metrics, Responder};
 use tributary_schema::Catalog;
 
@@ -104,7 +104,7 @@ impl<'a> Locking<'a> {
         &mut self,
         (ops, pass): (&[Op], Option<Pass>),
         catalog: &Catalog,
-        is_splitting: bool,
+        (is_splitting, prepare): (bool, Option<TransactionId>),
         will_run: impl FnOnce() -> bool,
     ) -> Result<bool, Bar> {
         let is_overtaken =
@@ -124,7 +124,7 @@ impl<'a> Locking<'a> {
             }
             false => ops,
         };
-        match self.landlord.screen((ops, pass), catalog, will_run) {
+        match self.landlord.screen((ops, pass), catalog, prepare, will_run) {
             Err(Bar::Lost) if self.context.host.has_bug(Bug::LostLockCommits) => Ok(false),
             verdict => verdict,
         }
@@ -153,9 +153,7 @@ impl<'a> Locking<'a> {
         let status = self.context.reader.status();
         let outlook = Outlook {
             any_undecided: &|test| {
-                status.pending.iter().any(|(at, it)| {
-                    test((*at, &it.locks, it.tables.as_deref())) && !resolving.contains(at)
-                })
+                status.pending.iter().any(|(at, it)| test((*at, it)) && !resolving.contains(at))
             },
             last_deletion: &|row, by| match (row.as_table(), by) {
                 (Some(table), Disturbance::Move) => Some((Position(0), self.reopenings.of(table))),

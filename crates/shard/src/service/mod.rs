@@ -10,6 +10,7 @@ mod ingest;
 mod leader;
 mod locking;
 mod loss;
+mod orphans;
 mod queue;
 mod reads;
 mod renew;

@@ -5,7 +5,7 @@
 //!
 //! - When a lock is released, the writes that wait for it go first, then the prepares by age.
 //! - A prepare waits only for a younger one and is otherwise refused, so waits form no cycle. A
-//!   patient one waits for anyone, since nobody can be waiting for it.
+//!   patient one waits for anyone, since nobody can be waiting for it. One that others may follow waits for nobody.
 //! - A prepare that is sent again, and already has its locks, only fetches its vote and never waits.
 //!   Those that it would wait for may be waiting for it.
 //! - A prepare that waits has a claim on all that it will lock, to which younger ones give way.
@@ -24,6 +24,8 @@ use crate::{Applied, Bar, Command, Expect, Failure, Locks, Op, Status, is_refuse
 
 /// A write that has met locks this often is starving.
 const MAX_SETBACKS: u32 = 4;
+/// That of a prepare which only waits for its outcome to be logged.
+const DECIDED: Age = Age { began: ClusterTime(u64::MAX), tiebreak: u64::MAX };
 
 pub(super) enum Job {
     Write(Write),
@@ -56,6 +58,9 @@ pub(super) struct Candidate {
     age: Age,
     locks: Locks,
     patient: bool,
+    is_sure: bool,
+    /// Whether the log may have it already.
+    is_repeat: bool,
     cutoff: ClusterTime,
     pass: Option<Pass>,
     /// Why it was given up, if row locks were the reason.
@@ -119,10 +124,23 @@ impl Job {
     }
 
     pub fn vote(canvass: Canvass, responder: Responder<Canvass>) -> (ShardId, Job) {
-        let Canvass { shard, catalog, age, locks, patient, prepare, cutoff, expires, clock, pass } =
-            canvass;
+        let Canvass {
+            shard,
+            catalog,
+            age,
+            locks,
+            patient,
+            is_sure,
+            is_repeat,
+            prepare,
+            cutoff,
+            expires,
+            clock,
+            pass,
+        } = canvass;
         let watch = Watch { clock, expires, reading: None };
-        let (transaction, command) = (prepare.transaction.clone(), Command::Prepare(prepare));
+        let transaction = prepare.transaction.clone();
+        let command = Command::PrepareByTable { prepare, is_in_line: false };
         (
             shard,
             Job::Vote(Candidate {
@@ -132,6 +150,8 @@ impl Job {
                 age,
                 locks,
                 patient,
+                is_sure,
+                is_repeat,
                 cutoff,
                 pass,
                 bar: None,
@@ -150,7 +170,7 @@ impl Job {
     }
 
     /// Has the log refuse each write, or the prepare, that the `screen` bars. That is also told whether the log will run
-    /// the ops for the first time, with no other shard's say, and tells whether they have handed rows on.
+    /// the ops for the first time, with nothing to fear from another shard, and tells whether they have handed rows on.
     pub fn bar(
         &mut self,
         mut screen: impl FnMut((&[Op], Option<Pass>), bool) -> Result<bool, Bar>,
@@ -176,11 +196,16 @@ impl Job {
             }
             Job::Write(_) => {}
             Job::Vote(candidate) => {
-                if let Command::Prepare(prepare) = &candidate.command
-                    && let Err(bar) = screen((&prepare.ops, candidate.pass), false)
-                {
-                    candidate.bar = Some(bar);
-                    candidate.give_up();
+                let Command::PrepareByTable { prepare, is_in_line } = &mut candidate.command else {
+                    return;
+                };
+                let is_new = !std::mem::replace(&mut candidate.is_repeat, true);
+                match screen((&prepare.ops, candidate.pass), is_new && candidate.is_sure) {
+                    Ok(has_handed) => *is_in_line = has_handed,
+                    Err(bar) => {
+                        candidate.bar = Some(bar);
+                        candidate.give_up();
+                    }
                 }
             }
         }
@@ -188,12 +213,25 @@ impl Job {
 
     /// Whether a write that has handed rows on has not succeeded, by this `reply`.
     pub fn has_faltered(&self, reply: Option<&Applied>) -> bool {
-        let Job::Write(Write { handing, .. }) = self else { return false };
+        let Job::Write(Write { handing, .. }) = self else {
+            return self.is_in_line()
+                && !matches!(reply, Some(Applied::Voted { result: Ok(_), .. }));
+        };
         let has_succeeded = |at: &usize| match reply {
             Some(Applied::Written { results, .. }) => results[0][*at].is_ok(),
             _ => false,
         };
         !handing.iter().all(has_succeeded)
+    }
+
+    pub fn is_in_line(&self) -> bool {
+        matches!(self.command(), Command::PrepareByTable { is_in_line: true, .. })
+    }
+
+    /// Its transaction, if it is a prepare.
+    pub fn transaction(&self) -> Option<TransactionId> {
+        let Job::Vote(candidate) = self else { return None };
+        Some(candidate.transaction.id)
     }
 
     /// What the log will keep other writes from, if it is a prepare.
@@ -345,7 +383,8 @@ impl Queue {
         if let Some(pending) = status.pending.get(&holder).filter(|_| held(holder)) {
             // An equal age is an earlier attempt at the same write, which is on its way out.
             let holder_age = self.ages.get(&pending.transaction.id);
-            if candidate.patient || holder_age.is_some_and(|age| *age >= candidate.age) {
+            let yields = |age: &Age| *age == DECIDED || *age >= candidate.age && !candidate.is_sure;
+            if candidate.patient || holder_age.is_some_and(yields) {
                 self.prepares.push((candidate, Some(holder)));
                 return None;
             }
@@ -385,7 +424,7 @@ impl Queue {
 
     /// One that only waits for its outcome to be logged waits for nobody, so anyone may wait for it.
     pub fn note_decided(&mut self, id: TransactionId) {
-        self.ages.insert(id, Age { began: ClusterTime(u64::MAX), tiebreak: u64::MAX });
+        self.ages.insert(id, DECIDED);
     }
 
     /// Forgets the ages of prepares that no longer hold locks.
@@ -445,6 +484,8 @@ mod tests {
                 age: Age { began: ClusterTime(began), tiebreak: 0 },
                 locks: Locks::All,
                 patient: true,
+                is_sure: false,
+                is_repeat: false,
                 prepare: Prepare { transaction: transaction.clone(), last_try: false, ops },
                 cutoff: ClusterTime(u64::MAX),
                 expires: ClusterTime(u64::MAX),

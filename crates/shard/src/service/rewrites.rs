@@ -71,7 +71,7 @@ pub(super) struct Rewrites {
     proposed: VecDeque<Vec<ProposedOp>>,
     in_flight: FxHashMap<RowRange, usize>,
     /// With their deadlines. Until one is resolved, its locks keep other ops from its rows, and
-    /// those are judged again when they are proposed again.
+    /// those are judged again when they are proposed again. Its followers' ops watch nothing.
     prepared: BTreeMap<TransactionId, (ClusterTime, Prepared)>,
 }
 
@@ -130,7 +130,7 @@ impl Rewrites {
                 }
                 self.proposed.push_back(proposed);
             }
-            Command::Prepare(prepare) => {
+            Command::PrepareByTable { prepare, .. } => {
                 // Before it is judged: it may fail now, and pass when it is sent again.
                 let Transaction { id, deadline, .. } = prepare.transaction;
                 let rows = prepare.ops.iter().flat_map(|op| rewritten_by(op, catalog));

@@ -98,7 +98,7 @@ fn a_refusal_is_the_only_vote_until_the_transaction_expires() {
     assert_eq!(vote(replica.commit(late)), Err(Failure::Expired));
 
     let report = replica.reader.report(cut, INLINE_BYTES, Naming::default()).unwrap().unwrap();
-    assert_eq!(report.votes.iter().map(|vote| &vote.prepare).collect::<Vec<_>>(), [&None]);
+    assert_eq!(report.votes.iter().map(|vote| vote.choice.prepare()).collect::<Vec<_>>(), [None]);
 }
 
 #[test]

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::prelude::*;
 use tributary_epoch::{
-    ClusterTime, Digest, Epoch, Moment, Naming, Outcome, Position, Report, ShardId, Span,
-    Transaction, Unresolved,
+    Choice, ClusterTime, Digest, Epoch, Moment, Naming, Outcome, Position, Report, ShardId, Span,
+    Transaction, TransactionId, Unresolved,
 };
 use tributary_schema::*;
 use tributary_shard::*;
@@ -38,8 +38,11 @@ struct Era {
 struct Open {
     transaction: Transaction,
     locks: BTreeSet<Option<u32>>,
-    /// Those of its ops, if it is a round.
-    tables: Option<BTreeSet<TableId>>,
+    /// Each with its table, unless it locks them in all.
+    shares: Option<BTreeSet<(TableId, Option<u32>)>>,
+    is_in_line: bool,
+    /// As its vote has them.
+    after: Vec<TransactionId>,
     diff: Diff,
     /// Known once the cut has passed the prepare.
     digest: Option<Digest>,
@@ -77,6 +80,11 @@ pub struct World {
     wipes: bool,
     /// Whether most prepares are rounds of large writes.
     has_rounds: bool,
+    /// Whether most lock by table, and are in line.
+    has_lines: bool,
+    aborted: BTreeSet<TransactionId>,
+    /// How many prepares have followed another.
+    followers: usize,
 }
 
 fn diff(old: &Tables, new: &Tables) -> Diff {
@@ -130,13 +138,19 @@ impl World {
             is_strained: naming.derived < u64::MAX || wipes,
             wipes,
             has_rounds: naming.round == 1,
+            has_lines: naming.round == 2,
+            aborted: BTreeSet::new(),
+            followers: 0,
         }
     }
 
-    pub fn run(mut self, steps: usize) {
+    /// Says how many prepares have followed another.
+    pub fn run(mut self, steps: usize) -> usize {
         self.log_catalog();
         for _ in 0..steps {
             match self.generator.below(100) {
+                8..25 if self.has_lines => self.prepare(),
+                70..73 if self.has_lines => self.backfill(),
                 0..25 => self.write(),
                 25..35 => self.prepare(),
                 35..44 => self.resolve(),
@@ -164,6 +178,7 @@ impl World {
         self.twin.end_turn();
         assert_eq!(self.replica.snapshot(), self.twin.snapshot());
         assert_eq!(self.replica.reader.status(), self.twin.reader.status());
+        self.followers
     }
 
     fn log(&mut self, commands: Vec<Command>) -> Vec<Applied> {
@@ -215,17 +230,25 @@ impl World {
     }
 
     /// Checks a result, and returns what the write does to the tables.
-    fn judge(&self, ops: &[Op], result: &WriteResult) -> Option<Diff> {
+    fn judge(&self, ops: &[Op], result: &WriteResult, is_in_line: bool) -> Option<Diff> {
         let hashes = self.hashes(ops);
         let blocks = |open: &Open| {
             let meets = |op: &Op| {
-                let is_joined = |table: &TableId| self.are_joined(*table, op.table);
-                !open.locks.is_disjoint(&self.hashes(std::slice::from_ref(op)))
-                    && open.tables.as_ref().is_none_or(|tables| tables.iter().any(is_joined))
+                let hash = op.shard_hash(&self.catalog.tables[&op.table]);
+                let bars = |it: &(TableId, _)| it.1 == hash && self.are_joined(it.0, op.table);
+                open.locks.contains(&hash)
+                    && open.shares.as_ref().is_none_or(|it| it.iter().any(bars))
             };
             open.locks.contains(&None) || hashes.contains(&None) || ops.iter().any(meets)
         };
         let stale = ops.iter().any(|op| op.revision != self.catalog.tables[&op.table].revision);
+        let (mut ground, holders) =
+            (self.tables.clone(), Vec::from_iter(self.open.values().filter(|it| blocks(it))));
+        holders.iter().for_each(|it| patch(&mut ground, &it.diff));
+        let follows = is_in_line
+            && !holders.is_empty()
+            && !hashes.contains(&None)
+            && holders.iter().all(|it| it.is_in_line);
         let result = match result {
             Err(Failure::Stale) if stale => return None,
             Err(Failure::Locked { holder }) if blocks(&self.open[holder]) => return None,
@@ -234,12 +257,15 @@ impl World {
             Err(failure) => panic!("{failure:?} without cause"),
             Ok(replies) => Ok(replies),
         };
-        assert!(!stale && !self.open.values().any(blocks), "{ops:?} should not have run");
-        let mut expected = model::write(&self.tables, &self.catalog, ops);
+        assert!(
+            !stale && (holders.is_empty() || follows && result.is_ok()),
+            "{ops:?} should not have run"
+        );
+        let mut expected = model::write(&ground, &self.catalog, ops);
         let replies = ops.iter().zip(expected.iter_mut().flat_map(|it| &mut it.1));
         replies.filter(|(op, _)| self.wipes && op.is_truncation()).for_each(|it| it.1.count = 0);
         assert_eq!(result.as_ref().copied(), expected.as_ref().map(|it| &it.1), "{ops:?}");
-        expected.ok().map(|(tables, _)| diff(&self.tables, &tables))
+        expected.ok().map(|(tables, _)| diff(&ground, &tables))
     }
 
     fn write(&mut self) {
@@ -253,9 +279,10 @@ impl World {
                 let may_run = |it: &&WriteResult| matches!(it, Err(Failure::Locked { .. }));
                 match earlier.get(write).filter(|it| request.last_try || !may_run(it)) {
                     Some(earlier) => assert_eq!(result, earlier),
-                    None => {
-                        self.judge(ops, result).iter().for_each(|it| patch(&mut self.tables, it))
-                    }
+                    None => self
+                        .judge(ops, result, false)
+                        .iter()
+                        .for_each(|it| patch(&mut self.tables, it)),
                 }
             }
             self.requests[at].1 = results;
@@ -302,13 +329,35 @@ impl World {
         }
         let (ops, last_try) = (self.ops(), self.generator.chance(0.5));
         let prepare = Prepare { transaction: transaction.clone(), last_try, ops };
-        let reply = self.log(vec![Command::Prepare(prepare.clone())]).remove(0);
+        let is_by_table = self.has_lines && self.generator.chance(0.97);
+        let is_in_line = is_by_table && self.generator.chance(0.9);
+        let command = match is_by_table {
+            true => Command::PrepareByTable { prepare: prepare.clone(), is_in_line },
+            false => Command::Prepare(prepare.clone()),
+        };
+        let reply = self.log(vec![command]).remove(0);
         let Applied::Voted { result, .. } = reply else { panic!("{reply:?}") };
-        if let Some(diff) = self.judge(&prepare.ops, &result) {
+        if let Some(diff) = self.judge(&prepare.ops, &result, is_in_line) {
             let locks = self.hashes(&prepare.ops);
-            let tables =
-                transaction.id.is_round().then(|| prepare.ops.iter().map(|op| op.table).collect());
-            let open = Open { transaction, locks, tables, diff, digest: None, outcome: None };
+            let share = |op: &Op| {
+                let own = self.hashes(std::slice::from_ref(op));
+                Vec::from_iter(
+                    if is_by_table { &own } else { &locks }.iter().map(|it| (op.table, *it)),
+                )
+            };
+            let shares = (is_by_table || transaction.id.is_round())
+                .then(|| prepare.ops.iter().flat_map(share).collect());
+            let (is_in_line, after) = (is_in_line && !locks.contains(&None), Vec::new());
+            let open = Open {
+                transaction,
+                locks,
+                shares,
+                is_in_line,
+                after,
+                diff,
+                digest: None,
+                outcome: None,
+            };
             self.open.insert(self.replica.last(), open);
         }
         if last_try || !matches!(result, Err(Failure::Locked { .. })) {
@@ -324,6 +373,9 @@ impl World {
                 patch(&mut self.tables, &open.diff);
             }
             outcomes.push(Unresolved { transaction: open.transaction.id, prepare, outcome });
+        }
+        if self.has_lines {
+            outcomes.shuffle(&mut self.generator.rng);
         }
         let twice = [Command::Resolve(outcomes.clone()), Command::Resolve(outcomes)];
         let backfill = self.generator.chance(0.3).then_some(Command::Backfill { rows: 2 });
@@ -363,16 +415,29 @@ impl World {
         while let Some((_, diff)) = self.uncut.pop_front_if(|(position, _)| *position <= through) {
             patch(&mut tables, &diff);
         }
-        for prepare in votes.into_iter().filter_map(|vote| vote.prepare) {
-            self.open.get_mut(&prepare.position).unwrap().digest = Some(prepare.digest);
+        for vote in votes {
+            let (prepare, after) = match vote.choice {
+                Choice::Against => continue,
+                Choice::For(prepare) => (prepare, Vec::new()),
+                Choice::After(prepare, after) => (prepare, after),
+            };
+            self.followers += usize::from(!after.is_empty());
+            let open = self.open.get_mut(&prepare.position).unwrap();
+            (open.digest, open.after) = (Some(prepare.digest), after);
         }
-        let mut prepares = Vec::new();
+        let (mut prepares, mut undecided) = (Vec::new(), Vec::new());
         for (position, open) in self.open.iter_mut().filter(|(_, open)| open.outcome.is_none()) {
-            let Some(held) = open.digest.as_ref().filter(|_| self.generator.chance(0.7)) else {
+            let may_end = !open.after.iter().any(|it| undecided.contains(it));
+            let Some(held) = open.digest.as_ref().filter(|_| self.generator.chance(0.7) && may_end)
+            else {
+                undecided.push(open.transaction.id);
                 continue;
             };
-            open.outcome = Some(Outcome::Aborted);
-            if self.generator.chance(0.8) {
+            if !self.generator.chance(0.8) || open.after.iter().any(|it| self.aborted.contains(it))
+            {
+                open.outcome = Some(Outcome::Aborted);
+                self.aborted.insert(open.transaction.id);
+            } else {
                 open.outcome = Some(Outcome::Committed(epoch));
                 patch(&mut tables, &open.diff);
                 digest = Digest::merge([(0, &digest), (0, held)]);

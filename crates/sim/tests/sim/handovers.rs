@@ -19,7 +19,7 @@ use crate::stage::Stage;
 const SYNC: Duration = Duration::from_millis(20);
 const ADD: &str = "UPDATE counters SET n = n + 1 WHERE id = 1";
 
-type Verdict<T = ()> = Result<T, String>;
+pub type Verdict<T = ()> = Result<T, String>;
 
 async fn stage(shards: usize, bug: Option<Bug>) -> Stage {
     stage_with(Layout { shards, bug, ..Layout::default() }).await
@@ -44,7 +44,7 @@ async fn stage_with(layout: Layout) -> Stage {
 }
 
 /// The last statement's first value if it has rows, and otherwise its tag.
-async fn run(connection: &mut Connection, script: &str) -> Verdict<String> {
+pub async fn run(connection: &mut Connection, script: &str) -> Verdict<String> {
     let mut told = String::new();
     for sql in script.split(';') {
         let answer = connection.execute(sql, &[]).await;
@@ -57,7 +57,7 @@ async fn run(connection: &mut Connection, script: &str) -> Verdict<String> {
     Ok(told)
 }
 
-async fn having_run(stage: &Stage, node: usize, script: &str) -> Connection {
+pub async fn having_run(stage: &Stage, node: usize, script: &str) -> Connection {
     let mut connection = stage.session(node).await.unwrap();
     run(&mut connection, script).await.unwrap();
     connection
@@ -76,14 +76,14 @@ async fn meet(
     tokio::join!(biased; commit, run(second, script)).into()
 }
 
-fn expect(told: &Verdict<String>, expected: &str) -> Verdict {
+pub fn expect(told: &Verdict<String>, expected: &str) -> Verdict {
     match told {
         Ok(told) | Err(told) if told.starts_with(expected) => Ok(()),
         _ => Err(format!("{told:?} in place of {expected}")),
     }
 }
 
-async fn tell(bug: Bug, story: impl AsyncFn(Option<Bug>) -> Verdict) {
+pub async fn tell(bug: Bug, story: impl AsyncFn(Option<Bug>) -> Verdict) {
     story(None).await.unwrap();
     assert!(story(Some(bug)).await.is_err(), "{bug} goes unnoticed");
 }

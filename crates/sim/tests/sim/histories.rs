@@ -10,6 +10,7 @@ use tributary_host::Address;
 use tributary_sim::{Disk, Fleet, Layout};
 use tributary_value::{SqlResult, SqlState};
 
+use crate::lines::Bank;
 use crate::stage::Stage;
 
 const LONG: Duration = Duration::from_secs(60);
@@ -255,6 +256,25 @@ async fn writes_across_shards_stay_whole_whenever_the_disks_go() {
         );
         stage.expect(&owed, "0").await;
         stage.run("UPDATE threads SET score = 0").await;
+    }
+}
+
+/// The same for writes of a few hot rows, whose prepares follow each other.
+#[tokio::test(start_paused = true)]
+async fn lines_stay_whole_whenever_the_disks_go() {
+    for round in 0..12 {
+        let (stage, cast) = cast(8, 2).await;
+        let (fleet, bank) = (&stage.fleet, Bank::open(&stage, round).await);
+        let disks = cast.part_voters(fleet).await;
+        cast.witnesses.iter().for_each(|node| fleet.slow_disk(*node, Duration::from_millis(7)));
+        let fail = async {
+            sleep(Duration::from_millis(500 + 5 * round)).await;
+            bank.is_closed.set(true);
+            cast.lose(fleet, disks, round % 3 > 0);
+        };
+        join(bank.serve(&[cast.client; 16]), fail).await;
+        boot_all(fleet).await;
+        assert!(bank.audit().await.0 > 10, "the fault missed the load");
     }
 }
 

@@ -38,6 +38,7 @@ mod lateness;
 mod leaders;
 mod leases;
 mod leftovers;
+mod lines;
 mod links;
 mod listener;
 mod lists;

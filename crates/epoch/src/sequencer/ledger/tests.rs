@@ -169,7 +169,7 @@ impl Model {
             Report { after: Position(after), through: Position(through), ..Report::default() };
         for position in after + 1..=through {
             let digest = Digest::new(&Default::default(), [(SOURCE, key(shard, position))], []);
-            let vote = |id, prepare| Vote { transaction: transaction(id), prepare };
+            let vote = |id, it: Option<_>| Vote { transaction: transaction(id), choice: it.into() };
             match self.logs[shard][position as usize - 1] {
                 Entry::Write => report.digest = Digest::merge([(0, &report.digest), (0, &digest)]),
                 Entry::Prepare(id) => {

@@ -46,6 +46,28 @@ fn fate(
 }
 
 #[test]
+fn a_follower_commits_only_with_what_it_follows() {
+    let follow = |pending_on, is_stranded: bool| {
+        let (basis, mut evidence) = two_shards();
+        let [first, second] = [1, 2].map(|it| Transaction {
+            id: TransactionId(it),
+            participants: SHARDS.into(),
+            deadline: ClusterTime(100),
+        });
+        for (at, found) in evidence.shards.values_mut().enumerate() {
+            found.pending.extend((at < pending_on).then(|| (Position(5), first.clone())));
+            found.pending.push((Position(6), second.clone()));
+            found.lines.extend((at == 0).then_some((first.id, second.id)));
+            found.stranded.extend((at == 0 && is_stranded).then_some(second.id));
+        }
+        let shards = plan(basis, &evidence, 7).unwrap().state.shards;
+        Vec::from_iter(shards.values().map(|it| it.committed().contains(&Position(6))))
+    };
+    assert_eq!([follow(2, false), follow(0, false)], [[true; 2]; 2]);
+    assert_eq!([follow(1, false), follow(0, true)], [[false; 2]; 2]);
+}
+
+#[test]
 fn an_outcome_that_anyone_knows_is_kept() {
     assert_eq!(fate(1, true, |id, _, it| _ = it.committed.insert(id)), (true, false));
     assert_eq!(fate(2, false, |id, _, it| _ = it.aborted.insert(id)), (false, false));

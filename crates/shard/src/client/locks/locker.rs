@@ -74,6 +74,8 @@ struct Book {
     awaited_deletions: Deletions,
     /// The rows that it has taken over since it last caught up, which those epochs need not show.
     inherited: Vec<Lock>,
+    /// Whether one of those had only been prepared.
+    is_behind: bool,
     /// The last of those, until its statement has asked for it.
     handed: Option<Handed>,
     /// Whether a write under its present locks may yet be committed.
@@ -495,7 +497,10 @@ impl Locker {
         let passes =
             || if holds_any { tenancies.passes(party, has_tables) } else { Ok(Vec::new()) };
         let was_in_doubt = holds_any && std::mem::replace(&mut book.lock().is_in_doubt, true);
-        let written = writer.write(catalog, ops, extra, (claims, &passes), deadline).await;
+        let written = match holds_any && self.is_behind() && !is_empty {
+            true => self.write_behind(catalog, (ops, extra), (claims, &passes), deadline).await,
+            false => writer.write(catalog, ops, extra, (claims, &passes), deadline).await,
+        };
         if holds_any {
             let is_unknown = written.as_ref().is_ok_and(|it| it.result == Err(WriteError::Unknown));
             let book = &mut *book.lock();

@@ -2,12 +2,17 @@
 //!
 //! Invariant: no call returns an epoch for a row that was taken over, before that shows the row's earlier holders' writes.
 
+use tokio::time::{Instant, timeout_at};
 use tributary_epoch::Epoch;
+use tributary_host::Bug;
+use tributary_schema::Catalog;
 use tributary_value::Row;
 
 use super::{How, Locker};
-use crate::client::LockError;
-use crate::locks::{Lock, LockName, Mode, Modes, Want};
+use crate::Op;
+use crate::client::write::{Claims, Extra, Held, LOST, Passes};
+use crate::client::{LockError, WriteError, Written};
+use crate::locks::{Lock, LockName, Mode, Modes, Want, is_sure};
 
 /// How the last write to a row that has been locked is to be learned.
 pub enum Takeover {
@@ -45,7 +50,9 @@ impl Locker {
         self.take_until_busy(std::slice::from_ref(&lock), How::TakeOver).await?;
         let handed = self.0.book.lock().handed.take();
         let Some(handed) = handed else { return Ok(Some(Takeover::Shown(self.epoch().await?))) };
-        self.0.book.lock().inherited.push(lock);
+        let mut book = self.0.book.lock();
+        book.is_behind = book.is_behind && !book.inherited.is_empty() || handed.prepare.is_some();
+        book.inherited.push(lock);
         self.0.tenancies.takeovers.increment();
         Ok(Some(Takeover::Handed(handed.row, handed.revision)))
     }
@@ -53,6 +60,38 @@ impl Locker {
     /// Whether it holds a row whose last write no epoch may show yet.
     pub fn is_ahead(&self) -> bool {
         !self.0.book.lock().inherited.is_empty()
+    }
+
+    /// Whether one of those was handed on by a prepare.
+    pub(super) fn is_behind(&self) -> bool {
+        let book = self.0.book.lock();
+        book.is_behind && !book.inherited.is_empty()
+    }
+
+    /// Follows those prepares if it can. Otherwise it waits until their transactions have ended, which may try again.
+    pub(super) async fn write_behind(
+        &self,
+        catalog: &Catalog,
+        (mut ops, extra): (Vec<Op>, Extra<'_>),
+        terms: (Claims, Passes<'_>),
+        deadline: Instant,
+    ) -> Result<Written, Held> {
+        let writer = &self.0.writer;
+        if matches!(extra, Extra::None) && is_sure(&ops, catalog) {
+            match Box::pin(writer.write(catalog, ops, Extra::Behind, terms, deadline)).await {
+                Ok(written) => return Ok(written),
+                Err(Held(back)) => ops = back,
+            }
+            writer.retried_transactions.increment();
+        }
+        if writer.leaders.host.has_bug(Bug::FollowerOvertakes) {
+            return Box::pin(writer.write(catalog, ops, extra, terms, deadline)).await;
+        }
+        match timeout_at(deadline, Box::pin(self.catch_up())).await {
+            Ok(Ok(_)) => Box::pin(writer.write(catalog, ops, extra, terms, deadline)).await,
+            Ok(Err(LockError::Lost)) => Ok(LOST.into()),
+            _ => Ok(WriteError::Refused("the last writer of one of its rows has not ended").into()),
+        }
     }
 
     /// Waits until the commits that it has taken over from have ended, for better or worse, and for an epoch that shows them.
