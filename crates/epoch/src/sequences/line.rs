@@ -14,11 +14,14 @@ use tributary_schema::SequenceId;
 use super::numbers::{Line, Numbers};
 use super::run::{Grant, Run, block_size};
 use crate::sequencer::command::{Answer, Request};
-use crate::{Cluster, Epoch, Tenure, Unreachable};
+use crate::{Cluster, Epoch, Replication, Tenure, Unreachable};
 
 /// A holder that does not answer in this time is replaced. That costs a gap, and a wait until it has
 /// heard so or its lease has ended.
 const HOLDER_PATIENCE: Duration = Duration::from_millis(500);
+/// The same for one that a shard has just elected another in place of. An insert that has waited for that election draws
+/// its numbers again, and would otherwise wait for the same node twice.
+const DEPOSED_PATIENCE: Duration = Duration::from_millis(30);
 /// After this, those who wait are refused. Several elections fit in it.
 const PATIENCE: Duration = Duration::from_secs(10);
 
@@ -138,12 +141,17 @@ async fn obtain(cluster: &Cluster, sequence: SequenceId, count: u64) -> Result<G
 }
 
 async fn ask_holder(cluster: &Cluster, take: Take) -> Option<Grant> {
-    let address = {
+    let (address, patience) = {
         let (membership, node) = (cluster.membership(), take.tenure.node);
-        membership.address(node).filter(|_| membership.is_live(node))?.clone()
+        let is_deposed = |it: &Replication| {
+            it.wanted_leader == Some(node) && it.leader.is_some_and(|leader| leader != node)
+        };
+        let is_deposed = membership.shards().any(|it| is_deposed(&it.replication));
+        let address = membership.address(node).filter(|_| membership.is_live(node))?.clone();
+        (address, if is_deposed { DEPOSED_PATIENCE } else { HOLDER_PATIENCE })
     };
     cluster.lines().requests.increment();
-    cluster.node().host.call(&address, take, HOLDER_PATIENCE + cluster.leeway()).await.ok()
+    cluster.node().host.call(&address, take, patience + cluster.leeway()).await.ok()
 }
 
 /// Where a sequence that has no holder goes on. A holder that has just been appointed began there.
