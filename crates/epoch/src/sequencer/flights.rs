@@ -29,6 +29,10 @@ struct Flight {
 pub(super) struct Flights(VecDeque<Flight>);
 
 impl Flights {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn has_room(&self) -> bool {
         self.0.len() < MOST && self.0.back().is_none_or(|last| last.may_be_followed)
     }

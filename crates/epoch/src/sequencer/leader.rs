@@ -21,7 +21,7 @@ use crate::state::State;
 use crate::turnover::Turnover;
 use crate::{
     Amendment, ClusterTime, Config, Epoch, Group, Ingestion, Member, NodeId, NodeState, Position,
-    Replication, ShardId, Transaction, TransactionId,
+    Replication, ShardId, Transaction, TransactionId, Vote,
 };
 
 /// How long a node may be out of attendance. Mending the tree round a dead relay takes about half that.
@@ -36,6 +36,8 @@ const MAX_WAITING: usize = 1 << 12;
 /// How long other changes of the catalog wait for a migration's commit, which they would abort. Their
 /// callers wait longer.
 const RIGHT_OF_WAY: Duration = Duration::from_secs(1);
+/// How long some shards' votes wait for the others'. An epoch of those alone would show nothing, and hold up the next.
+const VOTE_PATIENCE: Duration = Duration::from_millis(3);
 /// Every node has to receive the frame that is made of it, so further reports wait for the next.
 const MAX_COMMAND_WEIGHT: usize = 8 << 20;
 
@@ -65,6 +67,8 @@ pub(super) struct Leader<Caller> {
     placer: Box<dyn Placer>,
     next_review: Instant,
     next_epoch: Instant,
+    /// Until when the reports wait for more votes.
+    awaits_votes: Option<Instant>,
     pub flights: Flights,
 }
 
@@ -183,6 +187,7 @@ impl<Caller> Leader<Caller> {
             placer,
             next_review: now,
             next_epoch: now,
+            awaits_votes: None,
             flights: Flights::default(),
         }
     }
@@ -198,7 +203,7 @@ impl<Caller> Leader<Caller> {
 
     /// [`Leader::command`] should be called by then, even if nothing arrives.
     pub fn next_review(&self) -> Instant {
-        self.next_review
+        self.awaits_votes.map_or(self.next_review, |it| it.min(self.next_review))
     }
 
     /// Every node that is not down has the schema changes through this epoch.
@@ -289,6 +294,11 @@ impl<Caller> Leader<Caller> {
         let (state, clock) = (ledger.state(), self.clock(now));
         let mut orders = Orders { base: self.flights.base(state), ..Orders::default() };
         let mut overdue = false;
+        let until = self.awaits_votes.take().unwrap_or(now + VOTE_PATIENCE);
+        if now < until.min(self.next_review) && self.has_only_some_votes(ledger) {
+            self.awaits_votes = Some(until);
+            return None;
+        }
         if now >= self.next_review {
             self.next_review = now + HEARTBEAT;
             orders.amendments = self.review_membership(state, now);
@@ -315,6 +325,23 @@ impl<Caller> Leader<Caller> {
         let command = Command { now: clock, reports, aborts, orders, requests };
         self.flights.add(&command, ledger, is_large);
         Some((command, callers))
+    }
+
+    /// Whether all that is waiting is some of the votes for one new transaction, as a lone client's commit brings them.
+    fn has_only_some_votes(&self, ledger: &Ledger) -> bool {
+        let reports = || self.reports.values().flat_map(BTreeMap::values).map(|it| &it.report);
+        let Some(Vote { transaction, .. }) = reports().next().and_then(|it| it.votes.first())
+        else {
+            return false;
+        };
+        let is_for_it =
+            |vote: &Vote| vote.transaction.id == transaction.id && vote.choice.prepare().is_some();
+        reports().all(|it| matches!(&it.votes[..], [vote] if is_for_it(vote)))
+            && reports().count() < transaction.participants.len()
+            && !ledger.is_open(transaction.id)
+            && self.flights.is_empty()
+            && self.requests.is_empty()
+            && self.aborts.is_empty()
     }
 
     /// Takes the requests that need not give way. A commit takes longer than a swap, so without

@@ -159,6 +159,11 @@ impl Ledger {
         self.transactions.any_expired(now)
     }
 
+    /// Whether it has heard of a transaction, and not yet forgotten it.
+    pub(super) fn is_open(&self, id: crate::TransactionId) -> bool {
+        self.transactions.is_open(id)
+    }
+
     /// Whether a change of the catalog would abort a transaction.
     pub fn is_staked(&self) -> bool {
         self.transactions.any_staked(self.state.schema.catalog.version)

@@ -298,6 +298,10 @@ impl Transactions {
         stakes.map(|stake| stake.expected).any(|expected| expected == catalog)
     }
 
+    pub fn is_open(&self, id: TransactionId) -> bool {
+        self.open.contains_key(&id)
+    }
+
     pub fn any_held(&self) -> bool {
         self.open.values().any(|open| !open.doomed && self.doubt.holds(&open.transaction))
     }

@@ -337,3 +337,17 @@ async fn writes_do_not_wait_for_a_dead_nodes_prepares_until_it_is_called_down() 
     let longest = longest_beside_a_large_write(true).await;
     assert!(longest < 750 * MILLI, "{longest:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_commit_across_shards_takes_one_epoch() {
+    let stage = Stage::without_tables(Layout::default()).await;
+    Bank::open(&stage, 0).await;
+    let (cluster, mut connection) =
+        (stage.fleet.node(0).unwrap().cluster, stage.session(0).await.unwrap());
+    let (since, commits) = (cluster.newest().0, 50);
+    for _ in 0..commits {
+        run(&mut connection, "UPDATE tellers SET n = n + 1").await.unwrap();
+    }
+    let epochs = cluster.newest().0 - since;
+    assert!(epochs < commits * 5 / 4, "{epochs} epochs");
+}

@@ -54,6 +54,10 @@ pub(super) async fn watch(tenancies: &Arc<Tenancies>, party: &Party, since: Clus
         Search { tenancies, own: (since, locker), turns: &tenancies.searches[usize::from(holds)] };
     loop {
         sleep(pause).await;
+        // Whoever held the row has gone. If the new holder closes a cycle, that one's wait is the later.
+        if party.standing.has_moved_up.swap(false, SeqCst) {
+            continue;
+        }
         let was_queued = party.standing.is_queued.load(SeqCst);
         let cycle = search.find_cycle().await;
         let is_quiet = was_queued && cycle.is_none();

@@ -56,6 +56,8 @@ pub(super) struct Standing {
     pub is_queued: AtomicBool,
     /// See [`Locker::has_waited`](super::Locker::has_waited).
     pub has_waited: AtomicBool,
+    /// Whether the row that it waits for has lately been taken over by another of this node's lockers.
+    pub has_moved_up: AtomicBool,
     /// See [`Locker::take_misjudged`](super::Locker::take_misjudged).
     pub misjudged: Mutex<Duration>,
     /// When a loss is set, and when the locker takes an advisory lock.
@@ -407,6 +409,14 @@ impl Tenancy {
                 }
             }
             _ => {}
+        }
+        if let (Question::Wait(granted), true) = (&ask.question, ask.takes_over) {
+            let is_behind =
+                |it: &&Asked| matches!(&it.ask.question, Question::Wait(lock) if lock == granted);
+            self.asked
+                .values()
+                .filter(is_behind)
+                .for_each(|it| it.standing.has_moved_up.store(true, SeqCst));
         }
         standing.is_queued.store(false, SeqCst);
         _ = asker.send(Ok((self.shard, answer)));
