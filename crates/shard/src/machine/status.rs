@@ -230,6 +230,15 @@ impl Locks {
         }
     }
 
+    /// How many hashes they are.
+    pub fn count(&self) -> usize {
+        match self {
+            Locks::Hashes(own) => own.len(),
+            Locks::Sharing(own, shared) => own.len() + shared.len(),
+            Locks::All => usize::MAX,
+        }
+    }
+
     /// From the least to the greatest.
     pub fn extent(&self) -> RangeInclusive<u32> {
         let (own, shared) = match self {

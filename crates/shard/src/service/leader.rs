@@ -48,6 +48,8 @@ const JOBS_PER_TURN: usize = 64;
 const TICK: Duration = Duration::from_millis(10);
 /// How long the outcome of a commit waits for an entry to ride with. Readers do without it, so it need cost no sync and no epoch.
 const RIDE: Duration = Duration::from_millis(20);
+/// That is only for a prepare of so many keys. Doing without a larger one's would cost readers more.
+const MOST_RIDING: usize = 64;
 /// A trim deletes ranges, and each of those slows the store's reads until it is compacted.
 const TRIM_INTERVAL: Duration = Duration::from_secs(10);
 /// A larger change log stops waiting for the indexes that lag, which are then rebuilt.
@@ -426,8 +428,11 @@ impl<'a> Leader<'a> {
             self.rounds.next((catalog, host), |it| are_awaited || self.queue.waits_for(it)),
         );
         // A gateway tells of no other outcome until some shard has logged it.
-        let may_ride = |Unresolved { transaction, outcome, .. }: &Unresolved| {
-            *outcome != Outcome::Aborted && !transaction.is_staked() && !transaction.is_round()
+        let may_ride = |Unresolved { transaction, outcome, prepare }: &Unresolved| {
+            *outcome != Outcome::Aborted
+                && !transaction.is_staked()
+                && !transaction.is_round()
+                && status.pending.get(prepare).is_some_and(|it| it.locks.count() <= MOST_RIDING)
         };
         let is_urgent = are_awaited || self.queue.len() > 0 || !outcomes.iter().all(may_ride);
         if !outcomes.is_empty() {
