@@ -329,6 +329,18 @@ mod tests {
     }
 
     #[test]
+    fn a_raised_version_goes_with_the_data() {
+        let (dir, peer) = (tempfile::tempdir().unwrap(), "127.0.0.1:1".into());
+        let raised = Version(Version::LATEST.0 + 1);
+        let version = || DataDir::open(dir.path(), &peer, raised).unwrap().label.version();
+        Label::new(&peer, raised).write(dir.path()).unwrap();
+        fs::create_dir_all(dir.path().join(LOG).join("data")).unwrap();
+        assert_eq!(version(), raised);
+        fs::remove_dir_all(dir.path().join(LOG)).unwrap();
+        assert_eq!(version(), Version::EARLIEST);
+    }
+
+    #[test]
     fn a_node_waits_for_a_look_at_its_lock_but_not_for_another_node() {
         let dir = tempfile::tempdir().unwrap();
         let look = File::create(dir.path().join(LOCK)).unwrap();

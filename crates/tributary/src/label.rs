@@ -45,7 +45,7 @@ impl Label {
         Version(self.format).max(Version::EARLIEST)
     }
 
-    /// `None` for a new directory, which is one without a label or `data`.
+    /// `None` for a new directory, which is one without a label or `data`, or with only a raised label.
     pub fn read(
         dir: &Path,
         data: &[&str],
@@ -75,7 +75,9 @@ impl Label {
             "it belongs to the node at {}, not {peer}; use that address, or an empty directory",
             label.peer
         );
-        Ok(Some(label))
+        // A version is that of the data. Without any, it could raise the next cluster that the node joins.
+        let has_data = data.iter().any(|part| !is_vacant(&dir.join(part)).is_ok_and(|it| it));
+        Ok(Some(label).filter(|it| has_data || it.version() == Version::EARLIEST))
     }
 
     /// The earliest that the store or the log may have.
