@@ -4,10 +4,9 @@
 //! has the state to take each change, for keys that are too costly to compute again, and on nodes with time to spare.
 //!
 //! ```text
-//!  read ──> page ──> resident ──(miss)──> serve ──> program ──> a reply, and perhaps a page
-//!             ^         ^                   ├─────> dataflow ──> a circuit, which is offered to maintain
-//!             │         └──── maintain      └─────> the key's owner
-//!             └─── frames ───────^
+//!  read ──> page ──> circuit ──(miss)──> serve ──> program ──> a reply, and perhaps a page
+//!             ^         ^                  ├─────> a fill with state ──> perhaps a circuit
+//!             └─ frames ┘                  └─────> the key's owner
 //! ```
 //!
 //! | folder | owns |
@@ -15,9 +14,7 @@
 //! | `cache` | each cache as this node has it, and its counts |
 //! | `program` | a plan as steps over borrowed rows |
 //! | `page` | replies and what they rest on: finding, checking and patching them |
-//! | `dataflow` | a circuit's operators |
-//! | `resident` | the circuits' results, as readers see them |
-//! | `maintain` | the one task that changes those |
+//! | `circuit` | operators with state, their results, and the one task that changes those |
 //! | `serve` | where and how a miss is computed |
 //! | `keep` | one budget, and what deserves memory and time |
 //! | `sliding`, `watch` | reads whose bounds move with the clock, and telling clients of changes |
@@ -26,16 +23,14 @@
 //! might not be is evicted or computed afresh, never repaired.
 
 mod cache;
+mod circuit;
 mod config;
-mod dataflow;
 mod keep;
 mod key;
-mod maintain;
 mod page;
 mod program;
 mod render;
 mod request;
-mod resident;
 mod serve;
 mod settling;
 mod sliding;
@@ -58,17 +53,17 @@ use crate::cache::Caches;
 pub use crate::cache::oversized::TooLarge;
 pub use crate::cache::published::{CacheHandle, Published};
 use crate::cache::tally::Answer;
+use crate::circuit::dataflow::shared::Subplans;
+use crate::circuit::maintain::inbox::Inbox;
+use crate::circuit::maintain::{Eviction, Maintainer, barrier};
+use crate::circuit::resident::Residents;
 pub use crate::config::{Config, Thresholds};
-use crate::dataflow::shared::Subplans;
 use crate::keep::Keeping;
 use crate::keep::allowance::Allowance;
 use crate::keep::policy::Policy;
 use crate::key::Key;
-use crate::maintain::inbox::Inbox;
-use crate::maintain::{Eviction, Maintainer, barrier};
 use crate::page::Pages;
 pub use crate::request::{At, Formats, Request, Served};
-use crate::resident::Residents;
 use crate::serve::{Misses, Read};
 use crate::watch::Watcher;
 pub use crate::watch::{News, TextKey, Topic, Watches};

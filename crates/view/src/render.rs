@@ -1,4 +1,4 @@
-//! Turns a page into `DataRow` messages, copying stored fields without decoding them.
+//! Turns a listing into `DataRow` messages, copying stored fields without decoding them.
 
 use bytes::{BufMut, BytesMut};
 use smallvec::SmallVec;
@@ -8,7 +8,7 @@ use tributary_value::{
     Expr, Meter, Row, Scope, SqlError, SqlResult, SqlState, Value, key, panics, wire,
 };
 
-use crate::dataflow::Page;
+use crate::circuit::dataflow::Listing;
 use crate::program::Table;
 use crate::request::Request;
 
@@ -28,12 +28,12 @@ pub struct Writer<'a> {
     meter: Meter,
 }
 
-pub fn render(request: &Request, page: &Page, out: &mut BytesMut) -> SqlResult<()> {
-    let (mut stored, mut writer) = (row::fields(&page.fields), Writer::new(request, out));
+pub fn render(request: &Request, listing: &Listing, out: &mut BytesMut) -> SqlResult<()> {
+    let (mut stored, mut writer) = (row::fields(&listing.fields), Writer::new(request, out));
     let mut fields = SmallVec::<[_; 16]>::new();
-    out.reserve(page.fields.len() * 3 / 2 + 16);
+    out.reserve(listing.fields.len() * 3 / 2 + 16);
     panics::contain(|| {
-        (0..page.rows).try_for_each(|_| {
+        (0..listing.rows).try_for_each(|_| {
             fields.clear();
             for _ in 0..request.cache.width {
                 let field = stored.next().ok_or_else(|| SqlError::corrupt("row"))??;

@@ -16,7 +16,7 @@ use tributary_value::{Expr, SqlError, SqlState, Type, Value};
 
 use crate::cache::oversized::{Oversized, REPORTED_FOR};
 use crate::cache::tally::Tally;
-use crate::dataflow::shared::{Sharing, Subplans};
+use crate::circuit::dataflow::shared::{Sharing, Subplans};
 use crate::keep::costs::{FillCost, Upkeep};
 use crate::key::Key;
 use crate::page::{Patterns, Shelves};

@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use crate::resident::parking::Quarter;
+use crate::circuit::resident::parking::Quarter;
 
 const SHARE: u32 = 50;
 

@@ -24,13 +24,13 @@ use tributary_host::Host;
 use tributary_shard::Shards;
 
 use crate::cache::published::Published;
-use crate::dataflow::shared::Subplans;
+use crate::circuit::dataflow::shared::Subplans;
+use crate::circuit::maintain::inbox::Inbox;
+use crate::circuit::resident::parking::Quarter;
+use crate::circuit::resident::{Resident, Residents};
 use crate::keep::allowance::Allowance;
 use crate::keep::policy::Policy;
-use crate::maintain::inbox::Inbox;
 use crate::page::Pages;
-use crate::resident::parking::Quarter;
-use crate::resident::{Resident, Residents};
 
 /// What fills and the maintainer have in common: where results come from, where they are kept, who
 /// decides on that, and how a result gets from the one to the other.

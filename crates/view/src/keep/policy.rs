@@ -17,8 +17,8 @@ use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicUsize};
 use std::time::Duration;
 
 use crate::cache::published::Published;
+use crate::circuit::resident::resting::RESULT_OVERHEAD;
 use crate::keep::costs::{FillCost, Price, Saving};
-use crate::resident::resting::RESULT_OVERHEAD;
 
 /// A key that has been read this often of late is surely hot, and no accident of the sketch.
 pub const POPULAR: u8 = 8;

@@ -16,7 +16,7 @@ use tributary_value::row::{self, Field};
 use tributary_value::{SqlResult, panics};
 
 use super::sheet::{Sheet, Slot};
-use crate::dataflow::{Sources, first_entry};
+use crate::circuit::dataflow::{Sources, first_entry};
 use crate::render::{ROW_HEADER, Writer, end_row};
 use crate::request::Request;
 

@@ -10,7 +10,7 @@ use arc_swap::ArcSwapOption;
 use tributary_schema::Cache;
 
 use crate::cache::published::Published;
-use crate::resident::log_residency;
+use crate::circuit::resident::log_residency;
 
 pub struct Shelf {
     cache: Arc<Cache>,

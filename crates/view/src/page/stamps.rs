@@ -20,8 +20,10 @@ use tributary_epoch::{Cluster, Epoch, Frame, Roster};
 use tributary_host::{Bug, Host};
 use tributary_schema::{KeyHash, SourceId};
 
-/// An entry is an epoch, how many epochs at least its key's change before that is older, and some bits of its [`Mark`].
+/// An entry is an epoch's low bits, how many epochs at least its key's change before that is older, and some bits of its [`Mark`].
 const EPOCH_SHIFT: u32 = 20;
+/// No entry is so much later than an epoch that is read.
+const FURTHEST_AHEAD: u64 = 1 << (63 - EPOCH_SHIFT);
 const TAG_BITS: u32 = 16;
 const LONGEST_GAP: u64 = (1 << (EPOCH_SHIFT - TAG_BITS)) - 1;
 const TAG: u64 = (1 << TAG_BITS) - 1;
@@ -39,6 +41,15 @@ pub type Mark = [u8; 4];
 #[inline]
 pub fn mark_of(KeyHash(hash): KeyHash) -> Mark {
     ((hash ^ hash >> 32) as u32).to_le_bytes()
+}
+
+/// The latest epoch up to a `limit` that has an entry's bits. Each rebuild of the sequencer skips 2^40, so they do wrap.
+/// An entry that is that old seems later than it is, which only casts doubt.
+#[inline]
+fn epoch_of(entry: u64, limit: u64) -> u64 {
+    let age =
+        (limit << EPOCH_SHIFT).wrapping_sub(entry >> EPOCH_SHIFT << EPOCH_SHIFT) >> EPOCH_SHIFT;
+    if entry == 0 { 0 } else { limit.saturating_sub(age) }
 }
 
 /// One line of the processor's cache.
@@ -125,18 +136,18 @@ impl Stamps {
     }
 
     fn stamp(&self, hash: KeyHash, Epoch(epoch): Epoch) {
-        assert!(epoch.leading_zeros() >= EPOCH_SHIFT, "that is centuries of epochs");
         let (bucket, tag) = self.find(mark_of(hash));
-        let order = |entry: &&AtomicU64| (entry.load(Relaxed) & TAG != tag, entry.load(Relaxed));
+        let order = |entry: &&AtomicU64| {
+            (entry.load(Relaxed) & TAG != tag, epoch_of(entry.load(Relaxed), epoch))
+        };
         let entry = bucket.entries.iter().min_by_key(order).expect("a bucket has entries");
-        let (is_another, old) = order(&entry);
-        let gap = match old >> EPOCH_SHIFT {
-            last if is_another => {
-                bucket.forgotten.store(last, Release);
+        let gap = match order(&entry) {
+            (true, last) => {
+                bucket.forgotten.fetch_max(last, Release);
                 LONGEST_GAP
             }
-            last if last == epoch => return,
-            last => LONGEST_GAP.min(epoch - last),
+            (_, last) if last == epoch => return,
+            (_, last) => LONGEST_GAP.min(epoch - last),
         };
         entry.store(epoch << EPOCH_SHIFT | gap << TAG_BITS | tag, Release);
     }
@@ -156,7 +167,7 @@ impl Stamps {
         let (bucket, tag) = self.find(mark);
         let own = |entry: u64| if entry & TAG == tag { entry } else { 0 };
         let entry = bucket.entries.iter().fold(0, |last, it| last.max(own(it.load(Acquire))));
-        let (since, through) = match entry >> EPOCH_SHIFT {
+        let (since, through) = match epoch_of(entry, at.0 + FURTHEST_AHEAD) {
             last if last <= at.0 => (last, u64::MAX),
             last => (last.saturating_sub(entry >> TAG_BITS & LONGEST_GAP), last - 1),
         };
@@ -209,6 +220,18 @@ mod tests {
         [90, 100, 100].into_iter().for_each(|epoch| stamps.stamp(hash(1), Epoch(epoch)));
         let expected = [(89, 89), (90, 99), (90, 99), (100, u64::MAX)];
         assert_eq!([89, 90, 99, 100].map(steady), expected.map(|it| Epoch(it.0)..=Epoch(it.1)));
+    }
+
+    #[test]
+    fn changes_are_told_apart_however_often_the_sequencer_is_rebuilt() {
+        let stamps = Stamps::new(1 << 10);
+        for (era, key) in (0..40_u64).flat_map(|era| (0..200).map(move |key| (era, key))) {
+            let epoch = (era << 40) + 100 + key as u64;
+            stamps.stamp(hash(key), Epoch(epoch));
+            let steady = |at| stamps.steady_around(mark_of(hash(key)), Epoch(at));
+            assert_eq!(steady(epoch + 1), Epoch(epoch)..=Epoch(u64::MAX));
+            assert_eq!(*steady(epoch - 1).end(), Epoch(epoch - 1));
+        }
     }
 
     #[test]

@@ -9,8 +9,10 @@ use tributary_value::{Row, SqlResult, wire};
 
 use super::*;
 use crate::cache::published::{CacheHandle, Published};
-use crate::dataflow::Sources;
-use crate::dataflow::tests::{Model, argument, for_each_query_and_seed, is_ordered, write};
+use crate::circuit::dataflow::Sources;
+use crate::circuit::dataflow::tests::{
+    Model, argument, for_each_query_and_seed, is_ordered, write,
+};
 use crate::keep::costs::Price;
 use crate::program::Machine;
 use crate::render::{ROW_HEADER, end_row, render_table};

@@ -8,7 +8,7 @@ use tributary_value::{Scope, SqlResult, Value, meter, row};
 use super::machine::{Decoded, Machine, Stored, count_rows, keep};
 use super::rank::Ranked;
 use super::steps::{Aggregate, First, Inputs, Over, Register};
-use crate::dataflow::{Accumulator, extended};
+use crate::circuit::dataflow::{Accumulator, extended};
 
 impl Machine {
     pub(super) fn first(&mut self, First { order, kept }: &First) -> SqlResult<()> {

@@ -1,13 +1,13 @@
 //! Recursions. The steps of one run again for each level, on all of that level's rows at once.
 //!
-//! Invariant: it keeps the rows that a [circuit](crate::dataflow) would, at the same levels.
+//! Invariant: it keeps the rows that a [circuit](crate::circuit::dataflow) would, at the same levels.
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tributary_value::{SqlResult, Value, meter};
 
 use super::machine::{Machine, count_rows, keep};
 use super::steps::{Level, Register};
-use crate::dataflow::check_level;
+use crate::circuit::dataflow::check_level;
 
 /// For each distinct recursion, the owner and the key of every row so far.
 pub(super) type Seen = FxHashMap<Register, FxHashSet<(u32, Vec<u8>)>>;

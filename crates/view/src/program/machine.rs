@@ -14,7 +14,7 @@ use tributary_value::{Direction, Expr, Scope, SqlResult, Value, key, meter};
 
 use super::rank::{Ranked, Try};
 use super::steps::{Body, Inputs, Part, Register};
-use crate::dataflow::{Page, evaluate};
+use crate::circuit::dataflow::{Listing, evaluate};
 use crate::page::Window;
 
 /// The buffer of values starts with a null.
@@ -297,14 +297,14 @@ impl<'a> Table<'a> {
         &self.registers[self.body.kinds[decoration]]
     }
 
-    /// It has no slots, so it cannot be kept.
-    pub fn to_page(&self) -> SqlResult<Page> {
+    /// It has no slots, so no circuit can step it.
+    pub fn to_listing(&self) -> SqlResult<Listing> {
         let of_row = |row| (0..self.columns.len()).map(move |at| self.field(row, at).encoded());
         let all = || (0..self.rows).flat_map(of_row);
         let size = all().map(<[u8]>::len).sum();
         meter::make(size)?;
         let mut fields = Vec::with_capacity(size);
         all().for_each(|field| fields.extend_from_slice(field));
-        Ok(Page { rows: self.rows, fields: fields.into(), slots: Box::default() })
+        Ok(Listing { rows: self.rows, fields: fields.into(), slots: Box::default() })
     }
 }

@@ -18,7 +18,7 @@
 //! A program waits only for the source keys that cannot be [lent](Sources::lend). Those of one step are looked up
 //! together, and it goes on from there.
 //!
-//! Invariant: it gives the same rows as [`Circuit::open`](crate::dataflow::Circuit::open), in the same order.
+//! Invariant: it gives the same rows as [`Circuit::open`](crate::circuit::dataflow::Circuit::open), in the same order.
 
 mod compile;
 mod groups;
@@ -36,7 +36,7 @@ use tributary_value::{SqlResult, Value};
 pub use self::machine::{Machine, Table};
 use self::read::Crowded;
 use self::steps::{Body, Step};
-use crate::dataflow::{Sources, calls_for_checking, starts_checked};
+use crate::circuit::dataflow::{Sources, calls_for_checking, starts_checked};
 
 pub struct Program {
     unchecked: Body,

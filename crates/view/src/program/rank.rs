@@ -1,7 +1,7 @@
 //! Sorting, and rankings.
 //!
 //! A ranking tries its input for all of its instances at once. Each has a window of its own. Those whose windows
-//! ended before they had enough rows are tried again with wider ones, as a [circuit's](crate::dataflow::Trials) are.
+//! ended before they had enough rows are tried again with wider ones, as a [circuit's](crate::circuit::dataflow::Trials) are.
 //!
 //! Invariant: an instance's rows are given only once no unread entry could make a row that outranks one of them.
 
@@ -14,7 +14,7 @@ use tributary_value::{SqlResult, meter};
 
 use super::machine::{Machine, Stored, count_rows};
 use super::steps::{Order, Step, Top};
-use crate::dataflow::{Cutoff, Trials, shown_range};
+use crate::circuit::dataflow::{Cutoff, Trials, shown_range};
 
 /// A row that is being sorted.
 pub(super) struct Ranked {

@@ -11,7 +11,7 @@ use tributary_value::{Direction, SqlError, SqlResult, meter};
 use super::machine::{Machine, NULL, Registers, Stored, count_rows};
 use super::rank::Try;
 use super::steps::{Decoration, Keys, Register, Scan};
-use crate::dataflow::{Sources, first_entry, scan, unmatched};
+use crate::circuit::dataflow::{Sources, first_entry, scan, unmatched};
 
 /// A scan has more entries than its ranking lets it read while it has a rival.
 pub(super) struct Crowded;

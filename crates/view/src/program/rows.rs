@@ -10,7 +10,7 @@ use tributary_value::{SqlResult, Value, meter};
 
 use super::machine::{Machine, NONE, NULL, Stored, count_rows, keep};
 use super::steps::{Compute, Constants, Distinct, Filter, Gather, Pair, Union};
-use crate::dataflow::{elements, more_than_one_row};
+use crate::circuit::dataflow::{elements, more_than_one_row};
 
 /// A search for a row's twin gives up after so many places, which only costs an instance too many.
 const MOST_PROBES: usize = 16;

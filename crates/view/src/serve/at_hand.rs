@@ -16,7 +16,7 @@ use tributary_shard::{Haul, Hold, KeyRange, Shards};
 use tributary_value::{SqlError, SqlResult};
 
 use crate::cache::published::Published;
-use crate::dataflow::Sources;
+use crate::circuit::dataflow::Sources;
 
 /// No lookup may be able to bring more entries than these, since it is counted only afterwards.
 const MOST_LOOKED_UP: usize = 1 << 14;

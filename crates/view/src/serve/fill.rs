@@ -24,8 +24,8 @@ use tributary_value::{Cause, SqlError, SqlResult, Value, meter};
 use super::budget::FillBudget;
 use crate::cache::published::CacheHandle;
 use crate::cache::tally::Way;
-use crate::dataflow::shared::{Sharing, Subplans};
-use crate::dataflow::{Circuit, Page, Sources, count_read};
+use crate::circuit::dataflow::shared::{Sharing, Subplans};
+use crate::circuit::dataflow::{Circuit, Listing, Sources, count_read};
 use crate::keep::Keeping;
 use crate::keep::costs::{Saving, timed};
 use crate::key::Key;
@@ -125,10 +125,10 @@ pub struct Evaluated {
     pub circuit: Option<Circuit>,
     /// The source keys that it depends on, in order.
     pub keys: Box<[KeyHash]>,
-    pub page: Arc<Page>,
+    pub listing: Arc<Listing>,
     pub cost: Saving,
     pub way: Way,
-    /// The page is known to have been the same from this epoch on.
+    /// The listing is known to have been the same from this epoch on.
     pub since: Epoch,
 }
 
@@ -149,21 +149,21 @@ impl Order<'_> {
     async fn open(
         &self,
         sources: &impl Sources,
-    ) -> SqlResult<(Option<Circuit>, Box<[KeyHash]>, Page)> {
+    ) -> SqlResult<(Option<Circuit>, Box<[KeyHash]>, Listing)> {
         let plan = &self.cache.definition.plan;
         if self.has_state {
-            let (circuit, page) = Circuit::open(plan, self.args, sources).await?;
-            let keys = circuit.keys(plan, self.args, &page);
-            return Ok((Some(circuit), keys, page));
+            let (circuit, listing) = Circuit::open(plan, self.args, sources).await?;
+            let keys = circuit.keys(plan, self.args, &listing);
+            return Ok((Some(circuit), keys, listing));
         }
         let mut machine = Machine::take();
         let table = self.cache.program.run(&mut machine, (plan, self.args), sources).await?;
-        let (mut keys, page) =
-            (Box::from_iter(table.reads.keys.iter().map(|it| it.1)), table.to_page()?);
+        let (mut keys, listing) =
+            (Box::from_iter(table.reads.keys.iter().map(|it| it.1)), table.to_listing()?);
         keys.sort_unstable();
         drop(table);
         machine.put_back();
-        Ok((None, keys, page))
+        Ok((None, keys, listing))
     }
 }
 
@@ -222,7 +222,7 @@ impl Evaluator {
         let opening = self.budget.run(order.is_owed, order.open(&upqueries).boxed());
         let (opened, took) = timed(pin!(opening)).await;
         cache.fill_cost.record_time(took);
-        let (circuit, keys, page) = opened
+        let (circuit, keys, listing) = opened
             .inspect_err(|error| cache.oversized.record(key.clone(), error, took.price().time()))?;
         let (lookups, bytes) = (upqueries.lookups.load(Relaxed), upqueries.bytes.load(Relaxed));
         if let Some(list) = plan.list.and_then(|at| args[at].as_array()) {
@@ -234,6 +234,6 @@ impl Evaluator {
         // A circuit does not say which source each of its keys is of.
         let in_any = |hash: KeyHash| cache.definition.sources.iter().map(move |it| (*it, hash));
         let since = since(&self.keeping, cache, keys.iter().copied().flat_map(in_any), epoch);
-        Ok(Evaluated { circuit, keys, page: Arc::new(page), cost, way, since })
+        Ok(Evaluated { circuit, keys, listing: Arc::new(listing), cost, way, since })
     }
 }

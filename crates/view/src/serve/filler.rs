@@ -13,7 +13,7 @@
 //! the result is behind, that goes before all misses and is never refused for overload. The reader
 //! takes the fill or the result, whichever is ready first.
 //!
-//! Invariant: a flight's page is exact at the flight's epoch, so sharing one changes no answer.
+//! Invariant: a flight's listing is exact at the flight's epoch, so sharing one changes no answer.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -32,15 +32,15 @@ use tributary_value::{Row, SqlResult, SqlState, Value};
 use super::fill::{Evaluated, Evaluator, Order};
 use crate::cache::published::CacheHandle;
 use crate::cache::tally::{Answer, Way};
-use crate::dataflow::Page;
+use crate::circuit::dataflow::Listing;
+use crate::circuit::maintain::inbox::Candidate;
+use crate::circuit::resident::resting::{LARGEST_SHARE, Resting, least_size};
 use crate::keep::Keeping;
 use crate::keep::costs::Saving;
 use crate::keep::policy::POPULAR;
 use crate::key::Key;
-use crate::maintain::inbox::Candidate;
 use crate::render::render;
 use crate::request::{At, Request, Served};
-use crate::resident::resting::{LARGEST_SHARE, Resting, least_size};
 
 /// How long an answer that is in demand outlasts its fill.
 const LINGER: Duration = Duration::from_millis(500);
@@ -58,7 +58,7 @@ const MOST_EPOCHS_OLD: u64 = 256;
 struct Filled {
     epoch: Epoch,
     since: Epoch,
-    page: SqlResult<Arc<Page>>,
+    listing: SqlResult<Arc<Listing>>,
     way: Way,
     was_owed: bool,
     /// Until when it is worth waiting for it to become resident.
@@ -71,7 +71,7 @@ impl Filled {
     }
 
     fn was_refused(&self) -> bool {
-        self.page.as_ref().is_err_and(|error| error.state == SqlState::REFUSED)
+        self.listing.as_ref().is_err_and(|error| error.state == SqlState::REFUSED)
     }
 }
 
@@ -198,8 +198,8 @@ impl Filler {
                     return Ok(Answer::hit(served?));
                 }
             }
-            let Filled { epoch, since, page, way, .. } = filled;
-            let served = Served { since, ..write(request, epoch, &*page?, out)? };
+            let Filled { epoch, since, listing, way, .. } = filled;
+            let served = Served { since, ..write(request, epoch, &*listing?, out)? };
             return Ok(Answer { served, was_resident, way });
         }
     }
@@ -247,8 +247,8 @@ impl Filler {
         let Keeping { residents, inbox, .. } = &*self.keeping;
         let mut steps = inbox.steps();
         while let Some(resident) = residents.find(key) {
-            if let Some((at, page)) = resident.parking.handed_out(epoch) {
-                return Some(write(request, at, &page, out));
+            if let Some((at, listing)) = resident.parking.handed_out(epoch) {
+                return Some(write(request, at, &listing, out));
             }
             if let Some(served) = residents.read(request, key, epoch, out) {
                 return Some(Ok(served));
@@ -280,7 +280,7 @@ impl Filler {
             caught_up = Box::pin(inbox.wake(resident.clone(), epoch)).await;
         }
         let served = match caught_up.filter(|(at, _)| !request.is_exact() || *at == epoch) {
-            Some((at, page)) => Some(write(request, at, &page, out)?),
+            Some((at, listing)) => Some(write(request, at, &listing, out)?),
             None => match residents.read(request, key, epoch, out) {
                 None => None,
                 hit => return Ok(hit),
@@ -372,7 +372,7 @@ impl Filler {
         });
     }
 
-    /// Fills a resident key, with its state. Its readers who want that epoch meanwhile share the page.
+    /// Fills a resident key, with its state. Its readers who want that epoch meanwhile share the listing.
     pub async fn fill_for_upkeep(
         &self,
         cache: &CacheHandle,
@@ -384,16 +384,16 @@ impl Filler {
         let order = Order { cache, key, args, epoch, has_state, worth, is_owed: true };
         let evaluated = self.evaluator.evaluate(&order).await?;
         if let Some(flight) = flight {
-            let page = Ok(evaluated.page.clone());
+            let listing = Ok(evaluated.listing.clone());
             flight.answer(Filled {
                 epoch,
-                page,
+                listing,
                 since: evaluated.since,
                 way: evaluated.way,
                 was_owed: true,
                 let_in_by: Instant::now(),
             });
-            self.linger(Arc::new(flight), least_size(&evaluated.page) + key.heap_size());
+            self.linger(Arc::new(flight), least_size(&evaluated.listing) + key.heap_size());
         }
         Ok(evaluated)
     }
@@ -418,12 +418,12 @@ impl Filler {
             (Instant::now(), if is_exact { self.keeping.residents.done() } else { epoch });
         let order = Order { cache, key, args, epoch, has_state, worth, is_owed };
         let evaluated = self.evaluator.evaluate(&order).await;
-        let (page, since, way) = match &evaluated {
-            Ok(it) => (Ok(it.page.clone()), it.since, it.way),
+        let (listing, since, way) = match &evaluated {
+            Ok(it) => (Ok(it.listing.clone()), it.since, it.way),
             Err(error) => (Err(error.clone()), epoch, Way::Filled),
         };
         let let_in_by = Instant::now() + began.elapsed() + OFFER_PATIENCE;
-        let filled = Filled { epoch, since, page, way, was_owed: is_owed, let_in_by };
+        let filled = Filled { epoch, since, listing, way, was_owed: is_owed, let_in_by };
         claim.flight.answer(filled.clone());
         claim.turn.iter().for_each(|turn| turn.answer(filled.clone()));
         if let Ok(evaluated) = evaluated {
@@ -436,13 +436,13 @@ impl Filler {
     fn conclude(
         &self,
         cache: &CacheHandle,
-        (claim, Evaluated { circuit, keys, page, cost, .. }): (Claim, Evaluated),
+        (claim, Evaluated { circuit, keys, listing, cost, .. }): (Claim, Evaluated),
         (epoch, began): (Epoch, Epoch),
         purpose: Purpose,
     ) {
         let (key, policy) = (claim.key, &self.keeping.policy);
         let (flight, reads) = (Arc::new(claim.flight), policy.estimate(key.hash));
-        let size = least_size(&page) + key.heap_size();
+        let size = least_size(&listing) + key.heap_size();
         // A resident result will not serve a snapshot that is older than it is.
         let (saving, is_needed_anyway) = match purpose {
             Purpose::Copy(saving) => (saving, false),
@@ -460,7 +460,7 @@ impl Filler {
                 began,
                 state,
                 keys,
-                page,
+                listing,
                 saving,
                 flight,
             };
@@ -503,7 +503,12 @@ async fn follow(turn: Passenger<Filled>, fresh: Epoch) -> Result<Option<Filled>,
     }
 }
 
-fn write(request: &Request, epoch: Epoch, page: &Page, out: &mut BytesMut) -> SqlResult<Served> {
-    render(request, page, out)?;
-    Ok(Served { epoch, since: epoch, rows: page.rows as u64 })
+fn write(
+    request: &Request,
+    epoch: Epoch,
+    listing: &Listing,
+    out: &mut BytesMut,
+) -> SqlResult<Served> {
+    render(request, listing, out)?;
+    Ok(Served { epoch, since: epoch, rows: listing.rows as u64 })
 }

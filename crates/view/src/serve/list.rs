@@ -20,7 +20,7 @@ use super::filler::Standing;
 use super::{Misses, Read};
 use crate::cache::published::CacheHandle;
 use crate::cache::tally::{self, Answer};
-use crate::dataflow::shown_range;
+use crate::circuit::dataflow::shown_range;
 use crate::keep::Keeping;
 use crate::keep::policy::POPULAR;
 use crate::key::Key;

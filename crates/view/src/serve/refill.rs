@@ -14,11 +14,11 @@ use tributary_schema::KeyHash;
 use tributary_value::{SqlError, SqlResult, row};
 
 use super::filler::Filler;
-use crate::dataflow::Page;
+use crate::circuit::dataflow::Listing;
+use crate::circuit::resident::Resident;
+use crate::circuit::resident::resting::{LARGEST_SHARE, Resting, size_of_result};
 use crate::keep::Keeping;
 use crate::keep::costs::Saving;
-use crate::resident::Resident;
-use crate::resident::resting::{LARGEST_SHARE, Resting, size_of_result};
 
 pub struct Refiller {
     keeping: Arc<Keeping>,
@@ -33,7 +33,7 @@ pub struct Refiller {
 pub struct Refilled {
     pub state: Resting,
     pub keys: Box<[KeyHash]>,
-    pub page: Arc<Page>,
+    pub listing: Arc<Listing>,
     pub saving: Saving,
 }
 
@@ -59,10 +59,10 @@ impl Refiller {
         let args = row::decode(&key.args)?;
         let evaluated = self.filler.fill_for_upkeep(cache, (key, &args), epoch).await?;
         let circuit = evaluated.circuit.expect("it was asked for its state");
-        let (state, keys, page) = (Resting::new(circuit), evaluated.keys, evaluated.page);
-        if size_of_result(key, &state, keys.len(), &page) > self.most_bytes {
+        let (state, keys, listing) = (Resting::new(circuit), evaluated.keys, evaluated.listing);
+        if size_of_result(key, &state, keys.len(), &listing) > self.most_bytes {
             return Err(SqlError::refused("the result has grown too large to keep"));
         }
-        Ok(Refilled { state, keys, page, saving: evaluated.cost })
+        Ok(Refilled { state, keys, listing, saving: evaluated.cost })
     }
 }

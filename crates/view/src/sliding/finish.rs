@@ -15,7 +15,7 @@ use tributary_value::{Expr, Meter, Row, Scope, SqlError, SqlResult, Sum, Value, 
 
 use super::in_doubt;
 use super::spans::Spans;
-use crate::dataflow::{Accumulator, evaluate, shown_range};
+use crate::circuit::dataflow::{Accumulator, evaluate, shown_range};
 use crate::render::MOST_STEPS;
 use crate::request::Request;
 

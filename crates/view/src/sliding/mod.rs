@@ -24,7 +24,7 @@ use self::spans::Spans;
 use crate::Views;
 use crate::cache::published::{CacheHandle, Slider};
 use crate::cache::tally::Answer;
-use crate::dataflow::shown_range;
+use crate::circuit::dataflow::shown_range;
 use crate::request::{Request, Served};
 
 /// One read, on its way down the levels.

@@ -175,8 +175,8 @@ impl Looker {
         let order = Order { cache, key: &key, args, epoch, has_state, worth, is_owed: true };
         let filled = self.evaluator.evaluate(&order).await?;
         fills.keys.extend(filled.keys);
-        render(request, &filled.page, out)?;
-        let served = Served { epoch, since: epoch, rows: filled.page.rows as u64 };
+        render(request, &filled.listing, out)?;
+        let served = Served { epoch, since: epoch, rows: filled.listing.rows as u64 };
         fills.replies.push((key, served, out.clone()));
         Ok(served)
     }
