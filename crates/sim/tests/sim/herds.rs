@@ -141,7 +141,7 @@ async fn sorted_lists_that_differ_share_it_too() {
 
 /// Each list is a key of its own. Its other elements take a lookup each, and the one in common 401, which each node keeps.
 #[tokio::test(start_paused = true)]
-async fn lists_that_cannot_be_split_read_the_key_that_they_have_in_common_once() {
+async fn lists_that_cannot_be_split_spare_the_shards_a_key_that_one_of_them_has_fetched() {
     let limited = format!("{MANY} ORDER BY v.thread LIMIT 1");
     let together = ONE.replace("$1", "ANY($1)");
     let shapes = [(&limited[..], 1, "1,ann"), (&together, 1, "ann"), (MANY, 101, "1,ann")];

@@ -12,7 +12,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use tributary_value::meter;
 
-use crate::keep::policy::POPULAR;
+use crate::keep::policy::{POPULAR, SATURATED};
 
 /// Of the meter's, for a direct fill: some thousands of rows, or two milliseconds of expressions.
 pub const MOST_DIRECT_STEPS: u64 = 1 << 21;
@@ -70,8 +70,9 @@ impl Saving {
         Price(self.0)
     }
 
+    /// A count that may have saturated since it was halved could stand for any number, so it counts for far more.
     pub fn score(self, reads: u8, bytes: usize) -> f32 {
-        (f32::from(reads) + 0.25) * self.0 / bytes as f32
+        (f32::from(reads) + if reads >= SATURATED { 4096.0 } else { 0.25 }) * self.0 / bytes as f32
     }
 }
 

@@ -22,6 +22,8 @@ use crate::keep::costs::{FillCost, Price, Saving};
 
 /// A key that has been read this often of late is surely hot, and no accident of the sketch.
 pub const POPULAR: u8 = 8;
+/// What is left of the greatest count once it has been halved.
+pub const SATURATED: u8 = u8::MAX / 2;
 /// A key must be read this often here before it gets a second copy, however much room there is.
 const COPIED_FROM: u8 = 3;
 
@@ -95,7 +97,7 @@ impl Popularity {
     /// A count that may have saturated since it was halved could stand for any number.
     pub fn pays_for(&self, steps: u8, price: Price, fill: Duration) -> bool {
         let reads = self.count.get();
-        reads >= u8::MAX / 2 || price.time() * steps.into() <= fill * reads.into()
+        reads >= SATURATED || price.time() * steps.into() <= fill * reads.into()
     }
 
     /// A step may be `for_a_read`, which shows that it is in use even if it is never unparked.
@@ -267,6 +269,12 @@ impl Policy {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_key_that_is_read_too_often_to_count_beats_far_smaller_ones() {
+        let saving = Saving::of_program(Price(10.0));
+        assert!(saving.score(u8::MAX, 30_000) > saving.score(20, 200));
+    }
 
     #[test]
     fn only_a_count_that_is_known_can_fail_to_pay_for_steps() {

@@ -1,9 +1,11 @@
 //! Finding out which other nodes have a key, before its reader is refused.
 //!
 //! Each node keeps what it finds worth its own memory, so a copy can outlast its owner's result, and no
-//! node knows of it. All are asked, about many keys at once.
+//! node knows of it. All are asked, about many keys at once. In a large cluster that would itself be an overload, so
+//! only a few are, drawn anew each time. Those have the keys that are much read.
 //!
 //! Invariant: a node makes at most one such call in each [`SPACING`], on average, however many reads it refuses.
+//! In a large cluster it makes far fewer, however large that is.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +21,10 @@ use crate::keep::Keeping;
 use crate::key::Key;
 
 const SPACING: Duration = Duration::from_millis(1);
+/// With more other nodes than these, only a sample of them is asked, and only so often.
+const MOST_ASKED: usize = 64;
+const SAMPLE: usize = 8;
+const BETWEEN_SAMPLES: Duration = Duration::from_millis(250);
 /// A node that is silent for this long is taken to have none of them.
 const PATIENCE: Duration = Duration::from_millis(250);
 
@@ -54,9 +60,14 @@ impl Elsewhere {
         host.spawn(async move {
             let mut batch = Vec::new();
             while queue.recv_many(&mut batch, usize::MAX).await > 0 {
-                keeping.host.spawn(ask_all(keeping.clone(), std::mem::take(&mut batch)));
-                let others = keeping.cluster.membership().live_nodes().len().saturating_sub(1);
-                sleep(SPACING * others as u32).await;
+                let (membership, own) =
+                    (keeping.cluster.membership().clone(), keeping.cluster.node_id());
+                let others = membership.live_nodes().iter().filter(|node| **node != own);
+                let others = others.filter_map(|node| membership.address(*node)).collect();
+                let (asked, pause) = choose(others, || keeping.host.random());
+                let asked = asked.into_iter().cloned().collect();
+                keeping.host.spawn(ask(keeping.clone(), asked, std::mem::take(&mut batch)));
+                sleep(pause).await;
             }
         });
         Self(sender)
@@ -74,19 +85,38 @@ impl Elsewhere {
     }
 }
 
-async fn ask_all(keeping: Arc<Keeping>, batch: Vec<Wanted>) {
-    let Keeping { host, cluster, .. } = &*keeping;
+/// Which of the `others` to ask, and how long to wait before asking again.
+fn choose<T>(mut others: Vec<T>, mut random: impl FnMut() -> u64) -> (Vec<T>, Duration) {
+    if others.len() <= MOST_ASKED {
+        let pause = SPACING * others.len() as u32;
+        return (others, pause);
+    }
+    let draw = |_| others.swap_remove(random() as usize % others.len());
+    ((0..SAMPLE).map(draw).collect(), BETWEEN_SAMPLES)
+}
+
+async fn ask(keeping: Arc<Keeping>, nodes: Vec<Address>, batch: Vec<Wanted>) {
+    let (host, patience) = (&keeping.host, PATIENCE + keeping.cluster.leeway());
     let (hashes, readers): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
-    let (membership, patience) = (cluster.membership().clone(), PATIENCE + cluster.leeway());
-    let others = membership.live_nodes().iter().filter(|node| **node != cluster.node_id());
-    let mut calls: FuturesUnordered<_> = others
-        .filter_map(|node| membership.address(*node))
-        .map(|node| {
-            host.call(node, WhichAreResident(hashes.clone()), patience).map(move |it| (node, it))
-        })
-        .collect();
+    let call = |node| {
+        host.call(node, WhichAreResident(hashes.clone()), patience).map(move |it| (node, it))
+    };
+    let mut calls: FuturesUnordered<_> = nodes.iter().map(call).collect();
     while let Some((node, places)) = calls.next().await {
         let found = places.into_iter().flatten().filter_map(|at| readers.get(at));
         found.for_each(|reader| _ = reader.send(node.clone()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_small_cluster_is_asked_whole_and_a_larger_one_no_more_often_for_its_size() {
+        let asked = |others: usize| choose(Vec::from_iter(0..others), || 7);
+        assert_eq!(asked(MOST_ASKED).0, Vec::from_iter(0..MOST_ASKED));
+        let rate = |(nodes, pause): (Vec<_>, Duration)| nodes.len() as f64 / pause.as_secs_f64();
+        assert_eq!([100, 1000].map(asked).map(rate), [32.0; 2]);
     }
 }

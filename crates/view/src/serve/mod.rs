@@ -3,7 +3,7 @@
 //! Ownership only saves memory. Any node can compute any key at any retained epoch, so two nodes
 //! that disagree about who owns one, or an owner that does not answer, cost time and nothing else.
 //!
-//! Invariant: no read is refused before every live node has been asked whether it has the key, unless this one is cut off.
+//! Invariant: no read is refused before the [other nodes](elsewhere) have been asked whether they have the key, unless this one is cut off.
 
 mod at_hand;
 mod budget;

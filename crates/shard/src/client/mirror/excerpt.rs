@@ -53,6 +53,12 @@ struct Version {
     earlier: Option<Box<Version>>,
 }
 
+impl Version {
+    fn size(&self) -> usize {
+        self.stretch.len() + size_of::<Self>()
+    }
+}
+
 /// How far a source's excerpts can be trusted.
 #[derive(Clone, Copy)]
 pub struct Hearing {
@@ -150,7 +156,9 @@ impl Excerpt {
     /// `total` counts the bytes of all that are held.
     pub fn hold(&mut self, total: &Arc<AtomicUsize>) -> Hold {
         Hold(self.held.upgrade().unwrap_or_else(|| {
-            let held = Arc::new(Held { bytes: self.size(), total: total.clone() });
+            // Earlier versions soon go.
+            let held =
+                Arc::new(Held { bytes: Self::size_for(self.latest.size()), total: total.clone() });
             total.fetch_add(held.bytes, Relaxed);
             self.held = Arc::downgrade(&held);
             held
@@ -168,7 +176,10 @@ impl Excerpt {
     /// With its place in a table that is two thirds full, and what the allocator adds.
     pub fn size(&self) -> usize {
         let versions = std::iter::successors(Some(&self.latest), |it| it.earlier.as_deref());
-        let bytes: usize = versions.map(|it| it.stretch.len() + size_of::<Version>()).sum();
+        Self::size_for(versions.map(Version::size).sum())
+    }
+
+    fn size_for(bytes: usize) -> usize {
         size_of::<Self>() + bytes + bytes / 8
     }
 
