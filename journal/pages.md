@@ -82,8 +82,4 @@ On 40 servers 26% of reads still run a program. About a quarter of those have a 
 
 ## Next
 
-1. Have holds outlast large writes, and mirrors give them. Then delete cells.
-2. Give a mark its window's places, so that a change outside them runs nothing. That would spare cursors and rankings their runs.
-3. Keep a page's last version until its successor is released, for clusters of up to 16 nodes, which have no schedule.
-4. A plan that is one row of decorations, such as a count, could read its key without a program.
-5. `saved_ms` in `tributary.caches` goes by fills with state, so it is zero for a cache that has only ever had pages.
+[Cells and the rest have since gone](deleting-cells.md), and that entry has what is left to do.
