@@ -450,6 +450,13 @@ impl Cluster {
         self.node().lease.is_held()
     }
 
+    /// Whether it does, or keeps up as well by words although the root has barred it. Either proves that what it knows is recent.
+    pub fn is_in_step(&self) -> bool {
+        let Node { words, host, id, .. } = &**self.node();
+        self.holds_lease()
+            || words.have_served(host.boot_clock(), crate::LEASE) && !self.membership().is_slow(*id)
+    }
+
     /// For how long no epoch can settle without this node, whatever becomes of it.
     pub fn lease_left(&self) -> Duration {
         self.node().lease.left()
@@ -664,7 +671,7 @@ impl Cluster {
         self.node().waits.freshness.counts()
     }
 
-    /// Whether a node has just renewed its lease. That is the first sign of a pause or a cut. Takes no lock.
+    /// Whether a node has just renewed its lease, or said that words serve it. That is the first sign of a pause or a cut. Takes no lock.
     pub fn is_present(&self, node: NodeId) -> bool {
         node == self.node_id() || self.node().lease.is_present(node)
     }

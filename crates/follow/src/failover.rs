@@ -241,7 +241,7 @@ pub async fn look_for_a_move(node: &Node) {
     );
     loop {
         sleep(LOOKOUT).await;
-        if node.cluster.holds_lease() {
+        if node.cluster.is_in_step() {
             node.freshness.set_left_behind(false);
         }
         let is_due = node.cluster.is_cut_off() && !node.freshness.is_left_behind();

@@ -161,10 +161,10 @@ async fn ready(State(process): State<Arc<Process>>) -> impl IntoResponse {
     (code, stoppages.fold(verdict.to_owned(), |text, stoppage| format!("{text}{stoppage}\n")))
 }
 
-/// Without a lease, what it knows of its own state may be from before it restarted.
+/// Without a lease or words, what it knows of its own state may be from before it restarted.
 async fn up(State(process): State<Arc<Process>>) -> impl IntoResponse {
     let is_up = |Node { cluster, .. }: &Node| {
-        cluster.holds_lease()
+        cluster.is_in_step()
             && cluster
                 .membership()
                 .node(cluster.node_id())

@@ -1,7 +1,7 @@
 //! The root's part: who may hold a lease, and so which epoch is ready. Here that is called settled, as it is
 //! once its [time](crate::schedule) has come too.
 //!
-//! A node is put on the roll once the tree answers for it. It is struck off when it holds up an epoch and
+//! A node is put on the roll once the tree answers for it, unless it is [barred](super::bars). It is struck off when it holds up an epoch and
 //! waiting would be in vain: its lease has run out, or it is down, or it has had its [`patience`]. Any other
 //! is waited for, be it changing parents or busy with a very large write, so that its hits go on. A node
 //! that is called slow, or is forgotten, is struck off at once.
@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use tributary_host::Address;
 
 use super::LEASE;
+use super::bars::Bars;
 use super::length::{self, FEW_NODES, LONGEST};
 use super::register::{Note, Ready, Roll};
 use crate::relay::messages::{Account, NodeSet};
@@ -90,23 +91,28 @@ pub(crate) struct Holders {
     notes: BTreeMap<Address, Noted>,
     /// When each node last outlasted a wait.
     outlasted: BTreeMap<NodeId, Instant>,
+    bars: Bars,
     /// Those who [stand aside](super::aside), as the sequencer was last told.
     aside: NodeSet,
 }
 
 impl Holders {
     /// For a root that has just been elected. It keeps every live node on the roll, so that none loses its
-    /// lease by the election. This node's `last` term may have been the same one.
+    /// lease by the election, but for those that seem to be barred by the roll that it had `noted` as a voter.
+    /// This node's `last` term may have been the same one.
     pub fn new(
         (term, inherited): (u64, Epoch),
         settled: Epoch,
-        last: Option<&Holders>,
+        (last, noted): (Option<&Holders>, Option<NodeSet>),
         membership: &Membership,
         now: Instant,
     ) -> Holders {
         let number = last.map_or(0, |last| last.number + 1);
         let holder = |standing| Holder { shown: Epoch(0), standing };
-        let live = membership.live_nodes().iter().map(|node| (*node, holder(Standing::OnRoll)));
+        let live = membership.live_nodes().iter().copied();
+        let is_left_out = |node: &NodeId| noted.as_ref().is_some_and(|it| !it.contains(*node));
+        let bars = Bars::new(live.clone().filter(is_left_out), membership, now);
+        let live = live.filter(|it| !bars.contains(*it)).map(|it| (it, holder(Standing::OnRoll)));
         Holders {
             term,
             number,
@@ -121,6 +127,7 @@ impl Holders {
             by_id: live.chain([(STRANGERS, holder(Standing::StruckOff(number, None)))]).collect(),
             notes: BTreeMap::new(),
             outlasted: BTreeMap::new(),
+            bars,
             aside: NodeSet::default(),
         }
     }
@@ -200,13 +207,14 @@ impl Holders {
         }
     }
 
-    pub fn take_account(&mut self, account: &Account, membership: &Membership) {
+    pub fn take_account(&mut self, account: &Account, membership: &Membership, now: Instant) {
         self.reached = self.reached.max(account.done);
         for node in account.covers.iter() {
             let holder = self.by_id.get_mut(&node);
             let is_on_roll = holder.as_ref().is_some_and(|it| it.standing == Standing::OnRoll);
             holder.into_iter().for_each(|holder| holder.shown = holder.shown.max(account.done));
-            if !is_on_roll && membership.is_live(node) && !membership.is_slow(node) {
+            let is_fit = || membership.is_live(node) && !membership.is_slow(node);
+            if !is_on_roll && is_fit() && self.bars.admits(node, now) {
                 self.by_id.insert(node, Holder { shown: account.done, standing: Standing::OnRoll });
                 self.number += 1;
                 self.notes.values_mut().for_each(|noted| noted.lapsed.remove(node));
@@ -243,22 +251,28 @@ impl Holders {
         self.agreed = self.agreed.max(of_most.unwrap_or_default());
     }
 
-    /// Strikes off and returns those that are not worth a wait. The first epoch that has not settled `arrived` then.
+    /// Strikes off and returns those that are not worth a wait. `arrival` says when an epoch came.
     pub fn strike_off(
         &mut self,
         membership: &Membership,
-        (arrived, patience): (Option<Instant>, Duration),
+        arrival: impl Fn(Epoch) -> Option<Instant>,
+        (patience, has_words): (Duration, bool),
         now: Instant,
     ) -> Vec<NodeId> {
         self.outlasted.retain(|_, when| now < *when + PROBATION);
-        let (mut struck, mut live) = (Vec::new(), membership.live_nodes().iter().peekable());
+        self.bars.review(membership, has_words, now);
+        let (mut struck, mut swept) = (Vec::new(), Vec::new());
+        let mut live = membership.live_nodes().iter().peekable();
         for (node, holder) in self.by_id.iter().filter(|(_, it)| it.standing == Standing::OnRoll) {
-            // Both are in order of id. This runs for every message that reaches the root.
+            // Both are in order of id. This runs several times for each epoch.
             while live.next_if(|it| *it < node).is_some() {}
             let is_live = live.peek() == Some(&node);
             let is_late = holder.shown < self.reached;
-            let is_last = is_late && holder.shown <= self.settled;
-            if is_last && arrived.is_some_and(|at| now >= self.deadline(*node, at, patience)) {
+            // Among many, some would be next in line at all times, and their leases would be waited out in turn.
+            let is_in_the_way = holder.shown <= self.settled || self.bars.are_in_use();
+            let arrived = || arrival(holder.shown.max(self.settled).next());
+            let is_due = |arrived| now >= self.deadline(*node, arrived, patience);
+            if is_late && is_in_the_way && arrived().is_some_and(is_due) {
                 self.outlasted.insert(*node, now);
                 struck.push(*node);
             } else if membership.is_slow(*node)
@@ -266,11 +280,14 @@ impl Holders {
                 || is_late && (!is_live || self.has_lapsed(*node))
             {
                 struck.push(*node);
+            } else if self.bars.sweeps(*node, now) {
+                swept.push(*node);
             }
         }
-        self.number += u64::from(!struck.is_empty());
+        self.number += u64::from(!struck.is_empty() || !swept.is_empty());
+        struck.iter().for_each(|node| self.bars.add(*node));
         let standing = Standing::StruckOff(self.number, None);
-        for node in &struck {
+        for node in struck.iter().chain(&swept) {
             self.by_id.entry(*node).and_modify(|it| it.standing = standing);
         }
         struck

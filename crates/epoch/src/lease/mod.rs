@@ -6,6 +6,7 @@
 //! | part | where it runs | what it does |
 //! | --- | --- | --- |
 //! | [`holders`] | the root | makes the *roll* of who may hold one, and says which epoch is ready to settle |
+//! | [`bars`] | the root | keeps those off it who have held up a large cluster |
 //! | [`register`] | each voter | extends the leases of those on the roll, and says how long the others' have left |
 //! | [`motion`] | three voters | agree on what has settled, without a call of the roll |
 //! | [`renewal`] | each node | asks a majority of the voters to extend its own |
@@ -24,6 +25,7 @@
 //! shows every epoch that has settled. Nothing but that freshness rests on a clock.
 
 pub(crate) mod aside;
+mod bars;
 pub(crate) mod canvass;
 pub(crate) mod catalogs;
 pub(crate) mod distance;

@@ -82,6 +82,8 @@ pub(crate) struct Plea {
     pub length: Duration,
     /// It has one, and can keep up. A node that is heard but cannot hear goes on asking too.
     pub is_worth_a_wait: bool,
+    /// It has just had a bound by a [word](crate::schedule), so it is in good order even if it has no lease.
+    pub follows_words: bool,
     /// See [`aside`](super::aside).
     pub stands_aside: bool,
     pub record: Record,
@@ -99,7 +101,7 @@ pub(crate) struct Extension {
     pub granted: NodeSet,
     /// Whoever asked for more has got this much.
     pub longest: Duration,
-    /// All whose leases it has just extended. A relay that drops out of these has failed.
+    /// All whose leases it has just extended, or who do as well by words. A relay that drops out of these has failed.
     pub present: NodeSet,
     /// By the latest pleas of all nodes.
     pub stuck: Vec<Stuck>,
@@ -151,6 +153,8 @@ pub(crate) struct Register {
     troubled: BTreeMap<NodeId, (Plea, Instant)>,
     /// Each node's latest, and when it came.
     records: BTreeMap<NodeId, (Record, Instant)>,
+    /// Until when each node is present by a plea that was not granted.
+    worded: BTreeMap<NodeId, Instant>,
 }
 
 /// Whether the root of a pulse's `term` has not been replaced, as far as this replica can know.
@@ -173,6 +177,7 @@ impl Register {
             entries,
             troubled,
             records,
+            worded: BTreeMap::new(),
         }
     }
 
@@ -210,6 +215,10 @@ impl Register {
         let note = Note { left, running: self.running(&roll, now), aside };
         self.roll = Some((roll, since));
         Some(note).filter(|_| self.current(replica).is_some())
+    }
+
+    pub fn holders(&self) -> Option<&NodeSet> {
+        self.roll.as_ref().map(|(roll, _)| &roll.holders)
     }
 
     fn learn(&mut self, Ready { epoch, left }: Ready, now: Instant) {
@@ -290,6 +299,9 @@ impl Register {
                 false => self.troubled.remove(&plea.node),
             };
             let length = self.believed(plea.length.min(longest));
+            if plea.follows_words && !plea.stands_aside && !holders.contains(plea.node) {
+                self.worded.insert(plea.node, now + scaled(2 * RENEWAL, length));
+            }
             let Some(entry) = self.entries.get_mut(&plea.node) else { continue };
             let is_on_roll =
                 holders.contains(plea.node) || self.host.has_bug(Bug::EndedLeaseExtended);
@@ -303,7 +315,8 @@ impl Register {
         }
         let lately = self.entries.values().filter_map(|entry| entry.granted.as_ref());
         let present = lately.filter(|(plea, at)| now < *at + scaled(2 * RENEWAL, plea.length));
-        let present = present.map(|(plea, _)| plea.node);
+        self.worded.retain(|_, until| now < *until);
+        let present = present.map(|(plea, _)| plea.node).chain(self.worded.keys().copied());
         let stuck = self.troubled.values().flat_map(|(plea, _)| &plea.stuck).copied().collect();
         let standard = Record::standard(self.records.values().map(|(record, _)| *record));
         Some(Extension { voters, granted, longest, present: present.collect(), stuck, standard })

@@ -135,7 +135,8 @@ impl Renewer {
             (aside::is_wanted(&self.node), self.node.standstills.own.load().to_vec());
         let (node, shown, length) = (self.node.id, self.node.shown(), self.node.lease.length());
         let record = self.node.judge.lock().record();
-        Plea { node, shown, length, is_worth_a_wait, stands_aside, record, stuck }
+        let follows_words = self.node.words.have_served(self.node.host.boot_clock(), RENEWAL);
+        Plea { node, shown, length, is_worth_a_wait, follows_words, stands_aside, record, stuck }
     }
 
     /// Returns whether it answered in time. It does so only when it next asks, which sets the pace.

@@ -282,7 +282,7 @@ impl Node {
                 Output::Attendance(attendance) => self.sequencer.take_attendance(attendance, now),
                 Output::Account(account) => {
                     let membership = self.membership.current.load();
-                    holders.iter_mut().for_each(|it| it.take_account(&account, &membership));
+                    holders.iter_mut().for_each(|it| it.take_account(&account, &membership, now));
                 }
                 Output::Seconded(epoch) => holders.iter_mut().for_each(|it| it.take_second(epoch)),
                 Output::Behind => self.judge.lock().note_behind(now),

@@ -24,14 +24,15 @@ impl Node {
         let Core { relay, holders: Some(holders), release, .. } = core else { return };
         let (shown, timeline) = (holders.settle(now), self.timeline.read());
         self.stopwatch.lock().note_shown(shown, &timeline, &self.waits, now);
-        let arrived = timeline.arrival(shown.next());
-        drop(timeline);
         let membership = self.membership.current.load();
         if self.host.has_bug(Bug::LeaseForgottenWithNode) {
             holders.keep_only(|node| membership.node(node).is_some());
         }
         let patience = holders::patience(&membership, relay.is_busy());
-        for node in holders.strike_off(&membership, (arrived, patience), now) {
+        let arrival = |epoch| timeline.arrival(epoch);
+        let struck = holders.strike_off(&membership, arrival, (patience, relay.has_words()), now);
+        drop(timeline);
+        for node in struck {
             tracing::info!(node = node.0, "ending a lease, so that writes go on without the node");
             self.struck_off.increment();
         }
@@ -119,7 +120,8 @@ impl Local for Node {
                 let (last, membership) = (core.holders.as_ref(), self.membership.current.load());
                 let settled = core.relay.pulse().settled;
                 self.timetable.lock().begin((term, newest), settled);
-                let holders = Holders::new((term, newest), settled, last, &membership, now);
+                let earlier = (last, self.sequencer.noted_holders());
+                let holders = Holders::new((term, newest), settled, earlier, &membership, now);
                 let holders = core.holders.insert(holders);
                 if self.host.has_bug(Bug::NewRootIgnoresLeases) {
                     holders.keep_only(|_| false);

@@ -33,13 +33,13 @@ use self::clock::Stamp;
 use crate::{Epoch, NodeId};
 
 /// Each write waits about as long as a promise lasts. Where words need longer, this still serves the quicker ones.
-pub(crate) const LONGEST_PROMISE: Duration = Duration::from_millis(50);
+pub(crate) const LONGEST_PROMISE: Duration = Duration::from_millis(100);
 
 /// From one word to the next. A write waits half of that, and each word is a message to every node, like an epoch. So
-/// where those are worth spacing out, words are too.
+/// where those have been spaced out for lack of CPU, words are too.
 fn gap(tick: Option<Tick>) -> Duration {
-    let half = tick.map_or(Duration::ZERO, |tick| tick.period / 2);
-    half.clamp(Duration::from_millis(5), LONGEST_PROMISE / 4)
+    let quarter = tick.map_or(Duration::ZERO, |tick| tick.period / 4);
+    quarter.clamp(Duration::from_millis(5), LONGEST_PROMISE / 4)
 }
 
 /// What the root has released and will release. It stays true however late it comes, but only as a whole.

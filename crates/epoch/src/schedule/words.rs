@@ -34,6 +34,8 @@ const SILENCE: Duration = LONGEST_PROMISE.saturating_mul(4);
 /// the second. So it settles where one in twelve is late. Each millisecond more would be added to every write,
 /// and a late word only delays the reads of changed answers, or of a node without a lease, until it comes.
 const STEPS: (Duration, Duration) = (Duration::from_micros(220), Duration::from_micros(20));
+/// For a longer promise than this, the steps are longer in proportion.
+const LONG: Duration = Duration::from_millis(25);
 
 /// A release, with the earliest and the latest that its time can be on this node's clock.
 struct Release {
@@ -71,6 +73,8 @@ pub(crate) struct Words {
     bound: AtomicU64,
     until: Time,
     next_turn: Time,
+    /// The same as `until`, of the last word whose bound the node had when it came.
+    served: Time,
     /// The length of the latest.
     pub promise: Time,
     /// For [`Bug::ClockBeforeRequest`].
@@ -99,6 +103,7 @@ impl Words {
             bound: 0.into(),
             until: Time::default(),
             next_turn: Time::default(),
+            served: Time::default(),
             promise: Time::default(),
             last_look: 0.into(),
             released: 0.into(),
@@ -116,6 +121,11 @@ impl Words {
     /// No bound that a word has given here is later.
     pub fn last_bound(&self) -> Epoch {
         Epoch(self.bound.load(Acquire))
+    }
+
+    /// Whether one has given a bound, whose frame the node had, within so long before `now`.
+    pub fn have_served(&self, now: Duration, time: Duration) -> bool {
+        now < self.served.get() + time
     }
 
     pub fn released(&self) -> Epoch {
@@ -222,6 +232,7 @@ pub(super) fn hear(node: &Arc<Node>, word: Word) {
     drop(heard);
     let until = words.until.get();
     if now.time < until && words.last_bound() <= node.newest.get() {
+        words.served.raise(until);
         node.lease.note_assured(until);
     }
     words.arrived.notify_waiters();
@@ -251,7 +262,9 @@ impl Heard {
         let Some(needed) = needed.filter(|it| *it < SILENCE) else { return };
         let needed = needed.saturating_sub(self.gap);
         let wish = self.wish.unwrap_or(needed.max(FIRST_WISH));
-        let wish = if needed > wish { wish + STEPS.0 } else { wish - STEPS.1.min(wish) };
+        let scale = (self.gap + wish).div_duration_f32(LONG).max(1.0);
+        let (up, down) = (STEPS.0.mul_f32(scale), STEPS.1.mul_f32(scale));
+        let wish = if needed > wish { wish + up } else { wish.saturating_sub(down) };
         // More is never granted, and would only have to be unlearnt once the network is quick again.
         self.wish = Some(wish.min(LONGEST_PROMISE));
     }

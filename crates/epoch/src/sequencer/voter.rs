@@ -10,6 +10,7 @@ use tributary_host::{Host, Responder};
 use super::service::Sequencer;
 use crate::Epoch;
 use crate::lease::register::{Extend, Extension, Ground, Note, Plea, Promise, Roll, Settled};
+use crate::relay::messages::NodeSet;
 
 pub(super) fn serve(host: &Host, sequencer: &Arc<Sequencer>) {
     let this = sequencer.clone();
@@ -33,6 +34,11 @@ impl Sequencer {
     pub(crate) fn note_roll(&self, roll: Roll) -> Option<Note> {
         let status = self.replica()?.status();
         self.leases.lock().note(roll, &status, Instant::now())
+    }
+
+    /// Those on the last roll that this node has noted.
+    pub(crate) fn noted_holders(&self) -> Option<NodeSet> {
+        self.leases.lock().holders().cloned()
     }
 
     /// `None` unless this node is a voter, and knows who may hold one.

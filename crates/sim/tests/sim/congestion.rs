@@ -12,6 +12,7 @@ use crate::leases::{QUESTIONS, assert_needs, misses, outsider, voter_restarts};
 use crate::mirrors::calls;
 use crate::pools::{CACHED, MS, NETWORK, WRITE, root, stage_with};
 use crate::stage::Stage;
+use crate::words::{busy, faults};
 
 /// A renewal through a deputy takes 160 to 280 ms.
 const CONGESTED: Conditions =
@@ -111,4 +112,76 @@ async fn one_laggard_among_many_holds_a_write_up_for_under_a_second() {
     let began = Instant::now();
     stage.on(root(fleet), WRITE).await;
     assert!((LEASE..1000 * MS).contains(&began.elapsed()), "{:?}", began.elapsed());
+}
+
+async fn longest_write(stage: &Stage, time: Duration) -> Duration {
+    let (end, mut longest) = (Instant::now() + time, Duration::ZERO);
+    while Instant::now() < end {
+        let began = Instant::now();
+        stage.on(root(&stage.fleet), WRITE).await;
+        longest = longest.max(began.elapsed());
+    }
+    longest
+}
+
+/// Five nodes take turns to be cut off, so that one nearly always is. None is for long enough to be called down or slow.
+#[tokio::test(start_paused = true)]
+async fn nodes_that_keep_losing_their_leases_do_without_until_they_are_steady() {
+    let stage = stage(70, None).await;
+    let fleet = &stage.fleet;
+    let victims = Vec::from_iter((0..5).map(|it| outsider(fleet) - it));
+    let flicker = async {
+        for victim in victims.iter().cycle() {
+            fleet.network.isolate(&fleet.address(*victim));
+            sleep(400 * MS).await;
+            fleet.network.heal();
+            sleep(50 * MS).await;
+        }
+    };
+    let measure = async {
+        assert!(longest_write(&stage, 3000 * MS).await > 200 * MS);
+        let longest = longest_write(&stage, 2500 * MS).await;
+        assert!(longest < 120 * MS, "{longest:?}");
+        assert_eq!(misses(fleet, (root(fleet), victims[0]), async {}).await, 0);
+        fleet.stop(root(fleet)).await;
+        longest_write(&stage, 1000 * MS).await;
+        let longest = longest_write(&stage, 2500 * MS).await;
+        assert!(longest < 120 * MS, "{longest:?} under the next root");
+    };
+    let story = async {
+        sleep(1000 * MS).await;
+        tokio::select! { biased; () = measure => {} () = flicker => {} }
+        fleet.network.heal();
+        sleep(500 * MS).await;
+        let clusters = Vec::from_iter(victims.iter().map(|it| fleet.node(*it).unwrap().cluster));
+        let witness = fleet.node(root(fleet)).unwrap().cluster;
+        assert!(clusters.iter().all(|it| !it.holds_lease() && it.is_in_step()));
+        assert!(clusters.iter().all(|it| witness.is_present(it.node_id())));
+        sleep(3500 * MS).await;
+        assert!(clusters.iter().all(|it| it.holds_lease()));
+    };
+    busy(fleet, story).await;
+}
+
+/// A third of the nodes are cut off for a moment. Then another is, which has done nothing wrong before.
+#[tokio::test(start_paused = true)]
+async fn once_many_nodes_falter_no_write_waits_for_a_lease_and_no_read_is_stale() {
+    let stage = stage(70, None).await;
+    let (fleet, last) = (&stage.fleet, outsider(&stage.fleet));
+    let holders = || fleet.nodes().iter().filter(|it| it.cluster.holds_lease()).count();
+    let story = async {
+        sleep(1000 * MS).await;
+        (last - 24..last).for_each(|node| fleet.network.isolate(&fleet.address(node)));
+        sleep(400 * MS).await;
+        fleet.network.heal();
+        sleep(1000 * MS).await;
+        assert_eq!(holders(), 0);
+        fleet.network.isolate(&fleet.address(last));
+        let longest = longest_write(&stage, 400 * MS).await;
+        assert!(longest < 120 * MS, "{longest:?}");
+        fleet.network.heal();
+        sleep(4000 * MS).await;
+        assert_eq!(holders(), 70);
+    };
+    assert_eq!(faults(fleet, story).await, 0);
 }

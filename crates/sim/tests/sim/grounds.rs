@@ -295,3 +295,36 @@ async fn stale_bounds(stage: &Stage, node: usize) -> usize {
     }
     stale
 }
+
+/// A seat moves while three voters hear of that only by Raft, and a node not at all. Then it reaches only those three.
+#[tokio::test(start_paused = true)]
+async fn a_voter_says_nothing_for_seats_that_have_changed() {
+    let story = async |bug| {
+        let stage = stage(12, bug).await;
+        let (fleet, root, node) = (&stage.fleet, root(&stage.fleet), outsider(&stage.fleet));
+        let untold = other_voters(fleet)[..3].to_vec();
+        // Unlike a cut, it spares no lane.
+        let block = |from: usize, to: usize| {
+            fleet.network.narrow_link(&fleet.address(from), &fleet.address(to), 3_600_000 * MS);
+        };
+        let [leaver, cluster] = [untold[0], root].map(|it| fleet.node(it).unwrap().cluster);
+        leaver.stand_aside().await;
+        (0..12).filter(|it| !untold.contains(it)).for_each(|other| block(other, node));
+        fleet.pause(node);
+        fleet.network.spare(Some(Lane::Control));
+        for voter in &untold {
+            fleet.network.cut_one_way(&fleet.address(root), &fleet.address(*voter));
+        }
+        let mut membership = cluster.watch_membership();
+        let moved = membership.wait_for(|it| !it.sequencer().replicas.contains(&leaver.node_id()));
+        timeout(60_000 * MS, moved).await.unwrap().unwrap();
+        sleep(1000 * MS).await;
+        stage.on(root, WRITE).await;
+        fleet.network.spare(Some(Lane::Lease));
+        fleet.network.isolate(&fleet.address(node));
+        untold.iter().for_each(|voter| block(root, *voter));
+        fleet.resume(node);
+        stale_bounds(&stage, node).await
+    };
+    assert_needs(Bug::UnseatedVoterAnswers, story).await;
+}

@@ -13,7 +13,7 @@ use crate::stage::Stage;
 const SYNCS: &str = "tributary_raft_sync_seconds_count";
 const REQUESTS: &str = "tributary_peer_received_total{type=\"shard.submit\"}";
 const MS: Duration = Duration::from_millis(1);
-/// Under relays, a write waits up to 13 ms for its release, in place of four hops for the roll and the way down.
+/// In a large cluster, a write waits up to 13 ms for its release, in place of four hops for the roll and the way down.
 const RELEASE: Duration = Duration::from_millis(9);
 
 fn period() -> Duration {
@@ -22,9 +22,11 @@ fn period() -> Duration {
 
 /// Each message takes a millisecond.
 async fn stage(nodes: usize, shards: usize, bug: Option<Bug>) -> Stage {
-    let stage =
-        Stage::with(Layout { nodes, shards, bug, config: Default::default(), ..Layout::default() })
-            .await;
+    stage_with(Layout { nodes, shards, bug, config: Default::default(), ..Layout::default() }).await
+}
+
+async fn stage_with(layout: Layout) -> Stage {
+    let stage = Stage::with(layout).await;
     stage.fleet.network.set_conditions(Conditions { delay: MS, ..Conditions::default() });
     sleep(Duration::from_secs(3)).await;
     stage
@@ -155,7 +157,18 @@ async fn writes_are_gathered_only_as_far_as_some_node_is_short_of_time() {
 
 #[tokio::test(start_paused = true)]
 async fn a_node_without_writers_gets_one_message_in_a_tick_beside_the_words_and_sends_one() {
-    let stage = stage(30, 30, None).await;
+    one_message_in_a_tick(stage(30, 30, None).await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn relays_add_no_message_to_a_tick() {
+    let mut layout =
+        Layout { nodes: 30, shards: 30, config: Default::default(), ..Layout::default() };
+    layout.config.cluster.epochs.flat_nodes = 16;
+    one_message_in_a_tick(stage_with(layout).await).await;
+}
+
+async fn one_message_in_a_tick(stage: Stage) {
     let cluster = stage.fleet.node(0).unwrap().cluster;
     let [down, up] =
         ["down", "up"].map(|it| format!("tributary_peer_received_total{{type=\"epoch.{it}\"}}"));

@@ -93,14 +93,14 @@ async fn promises_stay_at_their_longest_on_a_bad_network_and_shrink_once_it_reco
     let story = async {
         sleep(2000 * MS).await;
         let usual = promise(fleet);
-        fleet.network.set_conditions(Conditions { delay: 8 * MS, jitter: 14 * MS, ..NETWORK });
-        sleep(3000 * MS).await;
+        fleet.network.set_conditions(Conditions { delay: 20 * MS, jitter: 20 * MS, ..NETWORK });
+        sleep(5000 * MS).await;
         for _ in 0..30 {
             sleep(100 * MS).await;
-            assert_eq!(promise(fleet), 50 * MS);
+            assert_eq!(promise(fleet), 100 * MS);
         }
         fleet.network.set_conditions(NETWORK);
-        sleep(11_000 * MS).await;
+        sleep(14_000 * MS).await;
         assert!(promise(fleet) <= usual + 2 * MS, "{:?}, and {usual:?} before", promise(fleet));
     };
     assert_eq!(faults(fleet, story).await, 0);
