@@ -65,6 +65,7 @@ impl Candidate {
                 });
             }
         };
+        let omission = omission.or_else(|| admitted.letters.omission());
         let columns = query.columns.iter().zip(admitted.origins).map(|(field, origin)| {
             (field.name.clone(), origin.map_or(field.ty.oid(), |origin| origin.ty))
         });

@@ -17,6 +17,7 @@ use tributary_value::{Enum, SqlError, SqlResult, Type, Value};
 
 use crate::holding::{Decoder, Holding, enum_of, limitation, stored_type};
 use crate::inclusion::{self, Bar};
+use crate::letters;
 use crate::survey::Survey;
 use crate::{exact, upstream_mut, upstream_of, watchlist};
 
@@ -56,6 +57,7 @@ pub fn begin(catalog: &Catalog, server: Server) -> Catalog {
         fingerprint: String::new(),
         release: None,
         collation: Default::default(),
+        alphabet: None,
         overloaded: BTreeSet::new(),
         routines: BTreeSet::new(),
         tables: BTreeMap::new(),
@@ -196,6 +198,7 @@ fn record(
     (upstream.tables, upstream.obstacles) = (tables, obstacles);
     (upstream.release, upstream.routines) = (Some(survey.release), survey.routines.clone());
     (upstream.collation, upstream.overloaded) = (survey.collation, survey.overloaded.clone());
+    upstream.alphabet.clone_from(&survey.alphabet);
 }
 
 fn enums_of(tables: &BTreeMap<String, Followed>) -> Map<u32, Arc<Enum>> {
@@ -341,7 +344,8 @@ fn are_labels_clear(old: Option<&Attribute>, new: &Attribute) -> bool {
 /// The tables whose queries mean the same under both catalogs.
 fn unchanged_tables(new: &Catalog, old: &Catalog) -> SqlResult<BTreeSet<String>> {
     let (now, then) = (upstream_of(new)?, upstream_of(old)?);
-    let setting = |it: &Upstream| (it.release, it.collation, it.overloaded.clone());
+    let setting =
+        |it: &Upstream| (it.release, it.collation, it.overloaded.clone(), it.alphabet.clone());
     let is_alike = setting(now) == setting(then) && new.enums == old.enums;
     let same =
         now.tables.iter().filter(|(name, it)| is_alike && then.tables.get(*name) == Some(it));
@@ -378,6 +382,7 @@ fn reconcile_caches(mut catalog: Catalog, unchanged: &BTreeSet<String>) -> SqlRe
             Some(cache)
                 if cache.query.params == query.params
                     && cache.sql == wanted.sql
+                    && letters::is_lettered(&cache.query) == letters::is_lettered(&query)
                     && tributary_sql::match_shape(cache, &query).is_some() =>
             {
                 kept.insert(cache.id);
@@ -435,7 +440,7 @@ fn query_for(wanted: &Wanted, catalog: &Catalog) -> Result<Option<Query>, String
     }
     let mut query = bind_cache(&wanted.sql, catalog).map_err(|error| error.message)?;
     tributary_sql::set_clock_tick(&mut query, wanted.tick);
-    exact::admit(&wanted.sql, &[], None, catalog)?;
+    exact::admit(&wanted.sql, &[], None, catalog)?.letters.mark(&mut query)?;
     Ok(is_ready.then_some(query))
 }
 

@@ -19,12 +19,14 @@ use tributary_value::{
 };
 
 use crate::holding::{Holding, limitation, stored_type};
+use crate::letters::{Letters, own_sort};
 
 /// What a session has to know to serve a query.
 #[derive(Debug, Default)]
 pub struct Admitted {
     /// For each column of the result that is a table's.
     pub origins: Vec<Option<Origin>>,
+    pub letters: Letters,
 }
 
 /// A column as PostgreSQL describes it to a client.
@@ -110,8 +112,10 @@ pub fn admit(
     if let Some(feature) = needs.lacking(upstream.release) {
         return Err(feature.objection(upstream.release));
     }
-    let Needs { query, .. } = needs;
-    let mut tracer = Tracer { upstream, params: &query.params, rows: Vec::new() };
+    let Needs { query, names_collation, .. } = needs;
+    let (sort, (rows, letters)) =
+        (own_sort(&query.rel).filter(|_| !names_collation), Default::default());
+    let mut tracer = Tracer { upstream, params: &query.params, rows, sort, letters };
     let row = tracer.rel(&query.rel)?;
     if query.columns.iter().any(|field| is_array_of_enum(field.ty)) {
         return Err("it returns an array of an enum".into());
@@ -130,7 +134,7 @@ pub fn admit(
         let is_itself = is_itself && (holding != Holding::Value || field.modifier == modifier);
         Ok(is_itself.then_some(Origin { table, number, ty, size, modifier, is_text_only }))
     });
-    Ok(Admitted { origins: origins.collect::<Checked<_>>()? })
+    Ok(Admitted { origins: origins.collect::<Checked<_>>()?, letters: tracer.letters })
 }
 
 /// Its oid upstream is not known here.
@@ -168,6 +172,7 @@ impl Trace<'_> {
                 equality: a.equality && b.equality,
                 order: a.order && b.order,
                 case: a.case && b.case,
+                is_default: a.is_default && b.is_default,
             });
         Trace {
             column: None,
@@ -202,6 +207,9 @@ struct Tracer<'a> {
     params: &'a [Type],
     /// The rows that an expression can see. The last is its own.
     rows: Vec<Vec<Trace<'a>>>,
+    /// The one whose keys may go by `letters`.
+    sort: Option<&'a Rel>,
+    letters: Letters,
 }
 
 impl<'a> Tracer<'a> {
@@ -292,7 +300,14 @@ impl<'a> Tracer<'a> {
                 (0..rel.width()).map(|at| combine(inputs.iter().map(|row| row[at]))).collect()
             }
             Rel::Sort { by, .. } => {
-                by.iter().try_for_each(|key| self.ordered([&key.expr]).map(drop))?;
+                let is_own = self.sort.is_some_and(|own| std::ptr::eq(own, rel));
+                for key in by {
+                    let alphabet = self.alphabet_of(&key.expr)?.filter(|_| is_own);
+                    if alphabet.is_none() {
+                        self.ordered([&key.expr])?;
+                    }
+                    self.letters.0.extend(is_own.then_some(alphabet));
+                }
                 Ok(inputs.concat())
             }
             Rel::Values { rows, width } => {
@@ -341,6 +356,15 @@ impl<'a> Tracer<'a> {
 
     fn collation(&self, trace: Trace) -> Collation {
         trace.collation.unwrap_or(self.upstream.collation)
+    }
+
+    /// The database's alphabet, if `key` is a column that sorts by that and not by its bytes.
+    fn alphabet_of(&mut self, key: &Expr) -> Checked<Option<String>> {
+        let Some((_, attribute)) = self.expr(key)?.operand()?.column else { return Ok(None) };
+        let applies =
+            matches!((key, stored_type(attribute)), (Expr::Column(_), Type::Text | Type::Varchar))
+                && attribute.collation.is_some_and(|it| it.is_default && !it.order);
+        Ok(self.upstream.alphabet.clone().filter(|_| applies))
     }
 
     fn ordered<'e>(&mut self, exprs: impl IntoIterator<Item = &'e Expr>) -> Checked<Trace<'a>> {

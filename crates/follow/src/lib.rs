@@ -26,6 +26,7 @@ mod freshness;
 mod guard;
 mod holding;
 mod inclusion;
+mod letters;
 mod messages;
 mod publication;
 mod reasons;

@@ -38,6 +38,7 @@ pub struct Probe {
 pub struct Survey {
     pub release: u32,
     pub collation: Collation,
+    pub alphabet: Option<String>,
     /// Names of functions, and symbols of operators, that may not mean the built-in ones.
     pub overloaded: BTreeSet<String>,
     /// Those of the schema `public`, by name.

@@ -26,6 +26,7 @@ mod equalities;
 mod exists;
 mod explain;
 mod footprint;
+mod letters;
 mod limits;
 mod logic;
 mod lower;

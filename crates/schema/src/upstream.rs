@@ -35,6 +35,9 @@ pub struct Upstream {
     pub release: Option<u32>,
     /// The database's own.
     pub collation: Collation,
+    /// The order of the Latin letters in that, as `CollateOp::Letters` takes it, if its language is known to go letter by letter.
+    #[serde(default)]
+    pub alphabet: Option<String>,
     /// Built-in functions of which the database has versions of its own, for types that we hold.
     pub overloaded: BTreeSet<String>,
     /// The database's own that may unlog a table or take its key, in lower case.
@@ -275,4 +278,7 @@ pub struct Collation {
     pub equality: bool,
     pub order: bool,
     pub case: bool,
+    /// Whether it is the database's own.
+    #[serde(default)]
+    pub is_default: bool,
 }

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::mem::discriminant;
 
 use tributary_schema::{Aggregate, Cache, Over, Query, Rel, SortKey, as_now};
-use tributary_value::{Comparison, Expr, Value};
+use tributary_value::{CollateOp, Comparison, Expr, Function, Value};
 
 use crate::bind::as_full_join;
 use crate::build;
@@ -205,6 +205,10 @@ impl Matcher {
             }
             // Only the cache's has a tick.
             _ if as_now(cached).is_some() => as_now(expr).map(drop),
+            // Only the cache's has the alphabet of the PostgreSQL that it stands in for.
+            (Expr::Call(Function::Collate(CollateOp::Letters { .. }), args), Expr::Column(_)) => {
+                self.expr(&args[0], expr)
+            }
             // `x = y` is `x IN (y)`.
             (Expr::Any(Eq, subject, list), Expr::Compare(Eq, left, right)) => {
                 self.exprs(vec![subject, list], vec![left, &build::array(vec![(**right).clone()])])

@@ -42,7 +42,7 @@ pub use error::{Cause, SqlError, SqlResult, SqlState, Subject};
 pub use eval::Scope;
 pub use expr::{Comparison, Expr};
 pub use function::{
-    ArrayOp, Function, JsonOp, MathOp, PatternOp, TemplateOp, TextOp, TimeOp, row_count,
+    ArrayOp, CollateOp, Function, JsonOp, MathOp, PatternOp, TemplateOp, TextOp, TimeOp, row_count,
 };
 pub use meter::Meter;
 pub use moments::Moments;

@@ -101,11 +101,29 @@ locales AS (
 -- Both arms above must have the same types, or looking one up goes through all of them.
 collations AS NOT MATERIALIZED (
     SELECT oid, json_build_object(
-        'equality', equality,
+        'equality', equality, 'is_default', oid = 100,
         'order', provider = 'b' OR provider = 'c' AND sort ~* '^(C|POSIX|C[.]UTF-?8)$',
         'case', provider IN ('b', 'c') AND ctype IN ('C', 'POSIX')) AS traits
-    FROM locales)
+    FROM locales),
+-- Each Latin letter and sign, and nothing at all, as a text that starts with it sorts. Two are one letter if what follows
+-- them decides. Only English is asked, since other languages may take two letters as one.
+letters AS (
+    SELECT code, letter, (letter || 'ma' > lag(letter) OVER (ORDER BY letter || 'mb') || 'mb') IS NOT FALSE AS is_new
+    FROM pg_database d, generate_series(31, 382) code, concat(CASE WHEN code > 31 AND encoding = 6 THEN chr(code) END) letter
+    WHERE datname = current_database() AND encoding = 6 AND code NOT BETWEEN 127 AND 191 AND to_jsonb(d) ->> 'daticurules' IS NULL
+        AND CASE coalesce(to_jsonb(d) ->> 'datlocprovider', 'c') WHEN 'c' THEN datcollate::text
+            WHEN 'i' THEN coalesce(to_jsonb(d) ->> 'datlocale', to_jsonb(d) ->> 'daticulocale') END
+            COLLATE "C" ~* '^(und|en([-_][a-z]{2})?)([.]utf-?8)?$'),
+-- A letter that is no form of one in ASCII may be two, as ß is, and so is left out.
+forms AS (
+    SELECT code, place, min(code) OVER (PARTITION BY place) AS plain
+    FROM (SELECT code, count(*) FILTER (WHERE is_new) OVER (ORDER BY letter || 'mb') AS place FROM letters) numbered),
+weights AS (
+    SELECT code, CASE plain WHEN 31 THEN 2 ELSE 2 + dense_rank() OVER (ORDER BY place)::int END AS weight
+    FROM forms WHERE plain < 127)
 SELECT json_build_object(
+    'alphabet', (SELECT string_agg(chr(coalesce(weight, 1)), '' ORDER BY code)
+        FROM generate_series(32, 382) code LEFT JOIN weights USING (code) HAVING count(weight) > 0),
     'release', current_setting('server_version_num')::int / 10000,
     'collation', (SELECT traits FROM collations WHERE oid = 100),
     'extensions', (SELECT coalesce(json_agg(json_build_array(kind, list)), '[]') FROM extensions),

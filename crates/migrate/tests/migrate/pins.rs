@@ -155,15 +155,17 @@ fn the_working_types_are_those_of_the_current_format() {
     pin(&format!("{FORMAT}.txt"), &sampler, advice);
 
     // Data of that format is read without a conversion, so a type may only have gained last variants. The two
-    // that are stored with their names, and default whatever is missing, may have gained fields.
+    // that are stored with their names, and default whatever is missing, may have gained fields. So may three
+    // that are only ever stored with names, whose new fields have defaults. The fixtures of format 9 have each.
     let (released, shapes) =
         (std::fs::read_to_string(pinned(&format!("{ENCODING}.txt"))), sampler.shapes());
     // The next test shows that these have the same bytes.
     let released = released.unwrap().replace("prepare Option<Prepare>", "choice Choice");
     for was in released.lines() {
         let is_kept = |is: &str| {
-            let is_tagged =
-                ["schema Catalog:", "schema Delta:"].iter().any(|it| is.starts_with(it));
+            let is_tagged = ["Catalog", "Delta", "Upstream", "Collation", "Unique"]
+                .iter()
+                .any(|it| is.starts_with(&format!("schema {it}:")));
             let more = if is_tagged { ", " } else { " | " };
             is.strip_prefix(was).is_some_and(|it| it.is_empty() || it.starts_with(more))
         };

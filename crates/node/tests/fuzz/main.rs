@@ -11,6 +11,7 @@ mod alike;
 mod apps;
 mod client;
 mod clocks;
+mod collations;
 mod corners;
 mod cost;
 mod dice;

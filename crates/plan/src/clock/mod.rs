@@ -17,6 +17,7 @@ use tributary_value::{
 
 use self::lift::Lifter;
 use crate::access::Sources;
+use crate::letters::check_order;
 use crate::logic::{Ranked, Vars, position_in};
 use crate::lower::lower;
 use crate::rivals::may_be_many;
@@ -57,6 +58,7 @@ impl Translated {
     fn parts(catalog: &Catalog, query: &Query) -> SqlResult<(Self, SqlResult<Option<Spanned>>)> {
         let (mut rel, mut readings, params) = (query.rel.clone(), Vec::new(), query.params.len());
         rel.drop_fences();
+        check_order(&mut rel, None);
         rel.each_expression_mut(0, &mut |expr, _| take_readings(expr, params, &mut readings));
         let arguments = params + readings.len();
         let exact = translate(catalog, &rel, arguments)?;

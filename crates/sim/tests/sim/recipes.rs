@@ -30,7 +30,8 @@ async fn each_recipe_gives_what_it_says_from_its_caches() {
                 assert_eq!(format!("{} with the key {}", told.channel, told.key), expected);
             } else if let Some(end) = line.strip_suffix(';') {
                 let sql = std::mem::take(&mut statement) + end;
-                queries += u64::from(sql.trim().starts_with("SELECT"));
+                queries +=
+                    u64::from(["SELECT", "WITH"].iter().any(|it| sql.trim().starts_with(it)));
                 result = stage.run(&sql).await;
             } else {
                 statement += &format!("{line}\n");

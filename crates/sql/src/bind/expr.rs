@@ -274,6 +274,9 @@ pub(super) fn is_star(column: &pg::ColumnRef) -> bool {
 pub(crate) fn check_collation(name: &[Node]) -> SqlResult<()> {
     match ast::builtin_name(name)? {
         "C" | "POSIX" | "default" | "ucs_basic" => Ok(()),
+        other if other.ends_with("-x-icu") => unsupported(format_args!(
+            "the collation \"{other}\" other than on a key of a query's ORDER BY or a side of <, <=, > or >="
+        )),
         other => unsupported(format_args!("the collation \"{other}\"")),
     }
 }

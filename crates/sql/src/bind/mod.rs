@@ -5,6 +5,7 @@
 //! and size, however much inlining and rewriting repeat, so the layers below may recurse over it.
 
 mod cache;
+mod collation;
 mod constants;
 mod copy;
 mod effects;

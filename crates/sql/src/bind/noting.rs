@@ -29,7 +29,7 @@ pub fn needs_of_query(
     };
     query.params.iter().chain(declared.iter().flatten()).for_each(|ty| notes.param(*ty));
     notes.text(parsed.text())?;
-    Ok(Needs { query, features: notes.features })
+    Ok(Needs { query, features: notes.features, names_collation: notes.collation.is_some() })
 }
 
 impl Binder<'_> {

@@ -56,7 +56,7 @@ impl Binder<'_> {
     }
 
     fn binary(&mut self, name: &str, left: &Node, right: &Node) -> SqlResult<Typed> {
-        let operands = [self.expr(left)?, self.expr(right)?];
+        let operands = self.collated_operands(name, [left, right])?;
         let signature = resolve::operator(name, Some(operands[0].ty), operands[1].ty)?;
         refuse(&[(
             signature.args.iter().any(|ty| matches!(ty, Type::Reg(_))),

@@ -277,7 +277,10 @@ impl Binder<'_> {
         let mut order: Vec<SortKey> = Vec::new();
         for by in each!(SortBy, list) {
             let node = required(&by.node)?;
-            let key = self.key(node, outputs, "ORDER BY").at(ast::location(node))?;
+            let key = match self.collated_key(node).at(ast::location(node))? {
+                Some(key) => key,
+                None => self.key(node, outputs, "ORDER BY").at(ast::location(node))?,
+            };
             check_order(key.ty).at(ast::location(node))?;
             let direction = direction(by)?;
             if order.iter().all(|earlier| earlier.expr != key.expr) {

@@ -24,6 +24,8 @@ pub struct Needs {
     /// Fit only to be analysed: what PostgreSQL describes as computed is never a bare column in it.
     pub query: Query,
     pub features: BTreeSet<Feature>,
+    /// Whether it has a `COLLATE`, of which the query has no trace.
+    pub names_collation: bool,
 }
 
 impl Needs {
@@ -40,7 +42,7 @@ pub(crate) struct Notes {
     /// Where each entry of a select list that has a label begins, as the tree counts.
     pub labelled: Vec<i32>,
     /// Of the first `COLLATE`.
-    collation: Option<String>,
+    pub collation: Option<String>,
 }
 
 impl Notes {

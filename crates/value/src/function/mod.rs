@@ -3,6 +3,7 @@
 //! The order of the variants here and in each family is part of the disk format: append.
 
 mod array;
+mod collate;
 mod elementary;
 mod hash;
 mod json;
@@ -21,6 +22,7 @@ use std::cmp::Ordering;
 use serde::{Deserialize, Serialize};
 
 pub use self::array::ArrayOp;
+pub use self::collate::CollateOp;
 pub use self::json::JsonOp;
 pub use self::math::MathOp;
 pub use self::pattern::PatternOp;
@@ -73,6 +75,7 @@ pub enum Function {
     LikeBound {
         is_past: bool,
     },
+    Collate(CollateOp),
 }
 
 impl Function {
@@ -82,6 +85,7 @@ impl Function {
             Function::IsDistinct | Function::NullIf | Function::Greatest | Function::Least => true,
             Function::Subscript | Function::Spelling | Function::LikeBound { .. } => true,
             Function::Attempt(..) | Function::Units | Function::Inet(_) => true,
+            Function::Collate(_) => true,
             Function::Print(ty) => ty.element().is_none(),
             Function::Math(op, ty) => op.is_total(ty, args),
             Function::Text(op) => op.is_total(),
@@ -130,7 +134,7 @@ impl Function {
             Function::Time(_) | Function::Inet(_) => (100, 8),
             Function::Zone(_) | Function::Ambient(_) => (500, 8),
             Function::Spelling | Function::LikeBound { .. } => (0, 1),
-            Function::Enumerate => (50, 0),
+            Function::Enumerate | Function::Collate(_) => (50, 0),
         }
     }
 
@@ -187,6 +191,7 @@ impl Function {
             (Function::Enumerate, [labels, Value::Text(name), Value::Array(values)]) => {
                 crate::enumeration::enumerate(labels, name, values)
             }
+            (Function::Collate(op), [Value::Text(text), Value::Text(how)]) => op.call(text, how),
             (Function::Inet(op), _) => op.call(args),
             (Function::Zone(op), _) => op.call(args),
             _ => Err(mistyped(self)),

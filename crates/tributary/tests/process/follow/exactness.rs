@@ -259,7 +259,8 @@ async fn what_cannot_be_exact_goes_upstream() {
         CREATE TABLE parts (id int PRIMARY KEY) PARTITION BY HASH (id); CREATE VIEW v AS SELECT id FROM t";
     run(&client, tables).await;
     let relayed = [
-        ("SELECT name FROM t ORDER BY name", "collation"),
+        ("SELECT name FROM t ORDER BY name COLLATE \"C\"", "collation"),
+        ("SELECT name FROM t ORDER BY name::text || ''", "collation"),
         ("SELECT max(name) FROM t", "collation"),
         ("SELECT id FROM t WHERE name < 'b' ORDER BY id", "collation"),
         ("SELECT id FROM (SELECT id, name || '' AS n FROM t) s ORDER BY n LIMIT 2", "collation"),
@@ -294,6 +295,7 @@ async fn what_cannot_be_exact_goes_upstream() {
         "SELECT json_agg(r) FROM (SELECT id, name, s, ip FROM t ORDER BY id) r",
         "SELECT jsonb_object_agg(name, s) FROM t",
         "SELECT id FROM t ORDER BY s",
+        "SELECT name FROM t ORDER BY name",
         "SELECT id, s, count(*) OVER () FROM t ORDER BY id LIMIT 2",
         "SELECT id, lag(name) OVER w, rank() OVER w FROM t WINDOW w AS (ORDER BY code) ORDER BY id",
         "WITH RECURSIVE r AS (SELECT id, name FROM t WHERE id = 1 UNION

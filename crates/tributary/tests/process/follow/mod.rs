@@ -21,6 +21,7 @@ mod history;
 mod inclusion;
 mod kept;
 mod leaks;
+mod letters;
 mod likeness;
 mod losses;
 mod migrations;

@@ -118,11 +118,13 @@ pub fn more_than_one_row() -> SqlError {
 struct Pairing<'a> {
     join: &'a Join,
     decoder: Decoder,
+    /// A recursion's levels keep no right rows. Each is the next level's, and its left row seldom has a twin.
+    is_level: bool,
 }
 
 impl<'a> Pairing<'a> {
-    fn new(join: &'a Join) -> Self {
-        Self { join, decoder: Decoder::new(&join.on) }
+    fn new(join: &'a Join, is_level: bool) -> Self {
+        Self { join, decoder: Decoder::new(&join.on), is_level }
     }
 
     /// Pairs one left row, which counts so many `times`, and returns how many rows it matched.
@@ -192,7 +194,7 @@ impl Group {
         require_present(left.iter().all(|(_, count)| *count > 0))?;
         let left_rows = left.into_iter().map(|row| pairing.join(row, right.rows.iter(), env, out));
         let left_rows = left_rows.collect::<SqlResult<_>>()?;
-        let is_kept = keeps_right_rows(pairing.join, right.rows.len());
+        let is_kept = !pairing.is_level && keeps_right_rows(pairing.join, right.rows.len());
         let right_rows = is_kept.then(|| Bag::of(right.rows)).transpose()?;
         Ok(Self { key, left_rows, right: right.state, right_rows })
     }
@@ -256,12 +258,12 @@ pub async fn open(
     sources: &impl Sources,
 ) -> SqlResult<Vec<Opened>> {
     let lefts = super::open(&join.left, envs, cutoff, sources).await?;
-    open_with(join, lefts, envs, cutoff, sources).await
+    open_with((join, false), lefts, envs, cutoff, sources).await
 }
 
 /// For left sides that have been opened already.
 pub async fn open_with(
-    join: &Join,
+    (join, is_level): (&Join, bool),
     lefts: Vec<Opened>,
     envs: &[Env],
     cutoff: &mut Cutoff,
@@ -276,7 +278,7 @@ pub async fn open_with(
         grouped.push((left.state, groups));
     }
     let mut rights = shared::open(&join.right, &inner, cutoff, sources).await?.into_iter();
-    let mut pairing = Pairing::new(join);
+    let mut pairing = Pairing::new(join, is_level);
     let mut instances = Vec::with_capacity(envs.len());
     for ((left, groups), env) in grouped.into_iter().zip(envs) {
         let matched = &rights.as_slice()[..groups.len()];
@@ -316,7 +318,7 @@ impl JoinState {
         self.groups.is_empty()
     }
 
-    /// The delta to its left rows may be `given`, in place of stepping that side.
+    /// A recursion's level is `given` the delta to its left rows, in place of stepping that side.
     pub async fn step(
         &mut self,
         join: &Join,
@@ -325,7 +327,7 @@ impl JoinState {
         cutoff: &mut Cutoff,
         stepping: &mut Stepping<'_, impl Sources>,
     ) -> SqlResult<Rows> {
-        let mut pairing = Pairing::new(join);
+        let mut pairing = Pairing::new(join, given.is_some());
         let mut out = Builder::default();
         if stepping.is_lasting && self.index.is_none() {
             self.index = Some(self.new_index(join, env));

@@ -72,7 +72,7 @@ pub async fn open(
             break;
         }
         let envs = Vec::from_iter(growing.iter().map(|at| envs[*at].clone()));
-        let joined = join::open_with(&plan.join, lefts, &envs, cutoff, sources).await?;
+        let joined = join::open_with((&plan.join, true), lefts, &envs, cutoff, sources).await?;
         for (at, Opened { state, rows }) in growing.into_iter().zip(joined) {
             let State::Join(state) = state else { unreachable!("it opens as a join") };
             all[at].0.joins.push(*state);
