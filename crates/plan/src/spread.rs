@@ -3,7 +3,7 @@
 //! There are no statistics: a cache is often made before its tables have rows, and its plan lasts.
 //! But a schema says a good deal. A guess decides only where a plan starts, and never an answer.
 
-use tributary_schema::{Column, Table};
+use tributary_schema::{Column, Table, Unique};
 use tributary_value::{Expr, Type};
 
 use crate::logic::*;
@@ -23,7 +23,7 @@ pub enum Spread {
 /// For each of the table's columns.
 pub fn spreads(table: &Table) -> impl Iterator<Item = Spread> {
     let indexes = table.indexes.iter().map(|it| &it.columns);
-    let lists = indexes.chain(table.uniques.iter().map(|it| &it.columns));
+    let lists = indexes.chain(table.uniques.iter().filter_map(Unique::plain_key));
     let leads: Vec<usize> = lists.filter_map(|columns| columns.first().copied()).collect();
     let spread = move |(at, column): (usize, &Column)| match column.ty {
         Type::Bool | Type::Enum(_) => Spread::Few,

@@ -253,7 +253,7 @@ impl Translator<'_> {
             table: id,
             tally: None,
             key: at(&table.key),
-            uniques: uniques.map(|unique| at(&unique.columns)).collect(),
+            uniques: uniques.filter_map(|unique| Some(at(unique.plain_key()?))).collect(),
             spreads: vars.iter().copied().zip(spreads(table)).collect(),
             texts: those(|it| matches!(it.ty, Type::Text | Type::Varchar)),
             spelled: those(|it| it.ty.has_spellings(it.modifier)),

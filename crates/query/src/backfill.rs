@@ -238,7 +238,7 @@ impl<'a> Builder<'a> {
     /// Ops that delete each claim that its row does not make, provided that neither has changed.
     async fn stale_claims(&self, keys: &[Vec<u8>], epoch: Epoch) -> SqlResult<Vec<Op>> {
         let Self { target, unique, claims, .. } = self;
-        let (tables, width) = (self.engine.stored(self.catalog, epoch), unique.columns.len());
+        let (tables, width) = (self.engine.stored(self.catalog, epoch), claims.key.len());
         let held = Vec::from_iter(fetch(&tables, claims, keys).await?.into_iter().flatten());
         let claimants = Vec::from_iter(held.iter().map(|claim| key::encode(&claim[width..])));
         let claimed = self.claimed();
@@ -270,7 +270,7 @@ impl<'a> Builder<'a> {
 
         let (mut ops, mut taken) = (Vec::new(), BTreeSet::new());
         for (((claim, row), key), holder) in rows.into_iter().zip(keys).zip(holders) {
-            let claimant = |claim: &Row| key::encode(&claim[unique.columns.len()..]);
+            let claimant = |claim: &Row| key::encode(&claim[claims.key.len()..]);
             if !taken.insert(key)
                 || holder.as_ref().is_some_and(|it| claimant(it) != claimant(&claim))
             {

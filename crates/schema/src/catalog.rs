@@ -331,8 +331,51 @@ impl Check {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Unique {
     pub name: String,
+    /// With a `formula`, these are the columns that it reads, and are no key.
     pub columns: Vec<usize>,
     pub claims: TableId,
+    /// Without one it is stored just as before, so a replica that applies an older entry again writes the same bytes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub formula: Option<ClaimFormula>,
+}
+
+/// What a row claims under a unique index that is partial, or is on expressions. Nothing in it can fail.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClaimFormula {
+    pub values: Vec<Expr>,
+    /// A row claims nothing unless all of these hold.
+    pub conditions: Vec<Expr>,
+}
+
+impl Unique {
+    /// The columns in which no two rows agree, if it is that simple.
+    pub fn plain_key(&self) -> Option<&Vec<usize>> {
+        self.formula.is_none().then_some(&self.columns)
+    }
+
+    /// What a row claims, as expressions of that row.
+    pub fn values(&self) -> Vec<Expr> {
+        let plain = || self.columns.iter().copied().map(Expr::Column).collect();
+        self.formula.as_ref().map_or_else(plain, |it| it.values.clone())
+    }
+
+    /// Whether every row that passes the conditions `known` is one that it covers.
+    pub fn covers(&self, known: &[Expr]) -> bool {
+        self.formula.iter().flat_map(|it| &it.conditions).all(|it| known.contains(it))
+    }
+
+    /// The values that `row` claims, if any.
+    pub fn claimed_by(&self, row: &[Value]) -> Option<Vec<Value>> {
+        let eval = |expr: &Expr| expr.eval_total(row).expect("only a panic can fail it");
+        let values: Vec<Value> = match &self.formula {
+            None => self.columns.iter().map(|column| row[*column].clone()).collect(),
+            Some(it) if it.conditions.iter().any(|it| eval(it) != Value::Bool(true)) => {
+                return None;
+            }
+            Some(it) => it.values.iter().map(eval).collect(),
+        };
+        (!values.iter().any(Value::is_null)).then_some(values)
+    }
 }
 
 /// The source of one [`Ordering`](crate::Ordering) of the index, `UNIQUE` or primary key that has this name.

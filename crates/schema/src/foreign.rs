@@ -104,8 +104,10 @@ impl Catalog {
     pub fn anchor(&self, key: ForeignKey) -> Option<&Unique> {
         let parent = self.tables.get(&key.parent)?;
         let are_referenced = |all: &[usize]| all.iter().all(|it| key.referenced.contains(it));
-        let is_same =
-            |it: &&Unique| it.columns.len() == key.referenced.len() && are_referenced(&it.columns);
+        let is_same = |it: &&Unique| {
+            it.plain_key()
+                .is_some_and(|own| own.len() == key.referenced.len() && are_referenced(own))
+        };
         parent.uniques.iter().find(is_same).filter(|_| !are_referenced(&parent.key))
     }
 }

@@ -72,7 +72,7 @@ impl Table {
         /// Each costs every write, and queries could ask for any mix of directions.
         const MOST_ORDERINGS: usize = 6;
         let key = (!self.columns[self.key[0]].hidden).then_some((&self.key_name, &self.key));
-        let uniques = self.uniques.iter().map(|it| (&it.name, &it.columns));
+        let uniques = self.uniques.iter().filter_map(|it| Some((&it.name, it.plain_key()?)));
         let all = key
             .into_iter()
             .chain(uniques)

@@ -168,7 +168,7 @@ fn constraints<'a>(table: &'a Table, catalog: &'a Viewpoint) -> Vec<Constraint<'
     all.extend(table.uniques.iter().filter(|unique| unique.name != table.key_name).map(|unique| {
         Constraint {
             valid: catalog.is_validated(table.id, unique),
-            ..new(&unique.name, "u", &unique.columns)
+            ..new(&unique.name, "u", unique.plain_key().map_or(&[], |it| it))
         }
     }));
     all.extend(catalog.declarations_of(table.id).map(|declared| {

@@ -97,8 +97,12 @@ impl Table {
         let column = |schema::Column { name, ty, modifier, not_null, default, missing, hidden }| {
             Column { name, ty, modifier, not_null, default, missing, hidden }
         };
-        let unique =
-            |schema::Unique { name, columns, claims }| Unique { name, columns, claims: claims.0 };
+        let unique = |schema::Unique { name, columns, claims, formula }| Unique {
+            name,
+            columns,
+            claims: claims.0,
+            formula: formula.map(|it| (it.values, it.conditions)),
+        };
         let columns = columns.into_iter().map(column).collect();
         let checks = checks.into_iter().map(|check| (check.name, check.condition)).collect();
         let uniques = uniques.into_iter().map(unique).collect();
@@ -111,10 +115,12 @@ impl Table {
             schema::Column { name, ty, modifier, not_null, default, missing, hidden }
         };
         let check = |(name, condition)| schema::Check { name, condition };
-        let unique = |Unique { name, columns, claims }| schema::Unique {
+        let unique = |Unique { name, columns, claims, formula }| schema::Unique {
             name,
             columns,
             claims: TableId(claims),
+            formula: formula
+                .map(|(values, conditions)| schema::ClaimFormula { values, conditions }),
         };
         schema::Table {
             id: TableId(id),

@@ -84,6 +84,9 @@ struct Unique {
     name: String,
     columns: Vec<usize>,
     claims: Id,
+    /// The values that a row claims, and the conditions on which it does.
+    #[serde(default)]
+    formula: Option<(Vec<Expr>, Vec<Expr>)>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -109,7 +109,11 @@ impl Definitions {
         for unique in &table.uniques {
             table.has(&unique.columns)?;
             let claims = self.table(unique.claims)?;
-            let is_apt = claims.hidden && claims.key.len() == unique.columns.len();
+            let mut exprs =
+                unique.formula.iter().flat_map(|(values, tests)| values.iter().chain(tests));
+            exprs.try_for_each(|expr| table.has(&expr.columns()))?;
+            let width = unique.formula.as_ref().map_or(unique.columns.len(), |it| it.0.len());
+            let is_apt = claims.hidden && claims.key.len() == width;
             ensure!(is_apt, "the claims of {} are another table's", unique.name);
         }
         Ok(())

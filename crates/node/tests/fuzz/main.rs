@@ -26,6 +26,7 @@ mod queries;
 mod run;
 mod script;
 mod tables;
+mod uniques;
 mod windows;
 
 use std::sync::Mutex;

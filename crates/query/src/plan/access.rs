@@ -195,9 +195,12 @@ impl Planner<'_> {
         let prefix = bind(&table.key, demand);
         if prefix.len() < table.key.len() {
             for unique in table.uniques.iter().filter(|u| self.catalog.is_validated(table.id, u)) {
-                let values = bind(&unique.columns, demand);
+                let values = match unique.plain_key() {
+                    Some(columns) => bind(columns, demand),
+                    None => bind_formula(unique, demand),
+                };
                 let claims = self.catalog.tables.get(&unique.claims).cloned();
-                if let Some(claims) = claims.filter(|_| values.len() == unique.columns.len()) {
+                if let Some(claims) = claims.filter(|it| values.len() == it.key.len()) {
                     return Path::Unique { name: unique.name.clone(), claims, values };
                 }
             }
@@ -315,6 +318,22 @@ pub(super) fn bind(columns: &[usize], demand: &Demand) -> Vec<Part> {
         }
     }
     parts
+}
+
+/// The same for what a unique index on expressions, or a partial one, claims.
+fn bind_formula(unique: &tributary_schema::Unique, demand: &Demand) -> Vec<Part> {
+    let value = |claimed: Expr| {
+        let mut filters = demand.filters.iter();
+        filters
+            .find_map(|filter| equality(filter, |it| *it == claimed, is_fixed))
+            .map(|it| Part::One(it.1))
+    };
+    unique
+        .values()
+        .into_iter()
+        .map_while(value)
+        .filter(|_| unique.covers(&demand.filters))
+        .collect()
 }
 
 /// An array that holds `column` wherever `filter` is true.

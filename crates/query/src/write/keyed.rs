@@ -48,7 +48,7 @@ impl RowWrite {
         self.target.uniques().find_map(|(unique, claims)| {
             let holds = catalog.is_validated(table, unique)
                 && !catalog.may_have_duplicates(table, claims.id);
-            let values = fixed_values(&unique.columns, filter).filter(|_| holds)?;
+            let values = fixed_values(unique.plain_key()?, filter).filter(|_| holds)?;
             Some(Claimed { claims: claims.clone(), values })
         })
     }

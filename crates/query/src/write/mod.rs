@@ -266,8 +266,7 @@ impl Target {
 
     /// The row by which `row` claims its values of `unique`, unless one of them is null.
     pub fn claim(&self, unique: &Unique, row: &[Value]) -> Option<Row> {
-        let values = pick(row, &unique.columns);
-        (!values.iter().any(Value::is_null)).then(|| [values, pick(row, &self.table.key)].concat())
+        Some([unique.claimed_by(row)?, pick(row, &self.table.key)].concat())
     }
 
     /// Appends the ops that insert `row`, and then its claims.

@@ -293,8 +293,7 @@ impl<'a> Writer<'a> {
         let (table, target) = (self.table(), &self.write.target);
         for (unique, claims) in target.uniques() {
             let Some(mut values) = self.vacated.remove(&claims.id) else { continue };
-            let columns = Vec::from_iter(unique.columns.iter().copied().map(Expr::Column));
-            let search = rows_having(table, &columns, &Vec::from_iter(values.values()));
+            let search = rows_having(table, &unique.values(), &Vec::from_iter(values.values()));
             let rows = self.statement.query(&search, &[], self.tables).await?;
             for row in rows {
                 let now = self.known.get(&(table.id, encoded_key(table, &row)));

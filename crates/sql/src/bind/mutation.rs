@@ -281,28 +281,44 @@ impl<'a> Binder<'a> {
     }
 
     fn arbiter(&self, table: &Table, infer: &pg::InferClause) -> SqlResult<Arbiter> {
-        let mut wanted = BTreeSet::new();
-        for element in each!(IndexElem, infer.index_elems) {
-            let is_plain = element.expr.is_none()
-                && element.collation.is_empty()
-                && element.opclass.is_empty();
-            refuse(&[(
-                !is_plain || infer.where_clause.is_some(),
-                "ON CONFLICT on an expression or a partial index",
-            )])?;
-            wanted.insert(column_of(table, &element.name).at(infer.location)?);
-        }
-        let as_set = |columns: &[usize]| columns.iter().copied().collect::<BTreeSet<_>>();
-        let is_meant = |name: &str, columns: &[usize]| {
-            if wanted.is_empty() { name == infer.conname } else { as_set(columns) == wanted }
+        let bind = |node: &Node| {
+            let expr = Binder::new(self.catalog).conversion(node, table)?;
+            let has_parameter = expr.contains(&|it| matches!(it, Expr::Param(_)));
+            refuse(&[(has_parameter, "a parameter in the target of ON CONFLICT")]).map(|()| expr)
         };
+        let mut wanted = Vec::new();
+        for element in each!(IndexElem, infer.index_elems) {
+            let is_plain = element.collation.is_empty() && element.opclass.is_empty();
+            refuse(&[(!is_plain, "ON CONFLICT with a collation or an operator class")])?;
+            wanted.push(match &element.expr {
+                Some(node) => bind(node)?,
+                None => Expr::Column(column_of(table, &element.name).at(infer.location)?),
+            });
+        }
+        let known = infer.where_clause.as_deref().map(bind).transpose()?;
+        let known = known.map_or(Vec::new(), Expr::into_conjuncts);
+        let as_set = |columns: &[usize]| columns.iter().copied().collect::<BTreeSet<_>>();
+        let is_named = |name: &str, values: Vec<Expr>| match &wanted[..] {
+            [] => name == infer.conname,
+            _ => {
+                values.iter().all(|it| wanted.contains(it))
+                    && wanted.iter().all(|it| values.contains(it))
+            }
+        };
+        let is_meant = |name: &str, columns: &[usize]| {
+            is_named(name, columns.iter().copied().map(Expr::Column).collect())
+        };
+        let fits =
+            |it: &tributary_schema::Unique| is_named(&it.name, it.values()) && it.covers(&known);
         // One that is still being built would not find the older rows.
-        if let Some(index) = table.uniques.iter().position(|unique| {
-            is_meant(&unique.name, &unique.columns) && self.catalog.is_validated(table.id, unique)
-        }) {
+        if let Some(index) = table
+            .uniques
+            .iter()
+            .position(|unique| fits(unique) && self.catalog.is_validated(table.id, unique))
+        {
             return Ok(Arbiter::Unique(index));
         }
-        let mut meant = table.uniques.iter().filter(|it| is_meant(&it.name, &it.columns));
+        let mut meant = table.uniques.iter().filter(|it| fits(it));
         if meant.any(|unique| self.catalog.is_being_mended(unique.claims)) {
             bail!(REFUSED, "{}", tributary_schema::BEING_MENDED);
         }

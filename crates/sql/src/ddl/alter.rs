@@ -324,6 +324,13 @@ impl Editor {
                 old.name
             );
         }
+        let formulas = table.uniques.iter().flat_map(|it| &it.formula);
+        let mut computed = formulas.flat_map(|it| it.values.iter().chain(&it.conditions));
+        refuse(&[(
+            !(old.ty == ty || old.ty.is_string() && ty.is_string())
+                && computed.any(|it| *it != Expr::Column(index) && it.columns().contains(&index)),
+            "a change of type of a column that a unique index computes with",
+        )])?;
         self.check_retyped_key(id, index, ty)?;
         let default = self.refitted_default(id, index, &new)?;
         // A quoted literal was read as the old type, which rounded or reworded it.
@@ -344,13 +351,11 @@ impl Editor {
             self.redefined.push(first_id);
         }
         for unique in &table.uniques {
-            let claims = self
-                .revise(unique.claims)
-                .columns
-                .iter_mut()
-                .zip(unique.columns.iter().chain(&table.key));
+            let copied =
+                unique.values().into_iter().chain(table.key.iter().copied().map(Expr::Column));
+            let claims = self.revise(unique.claims).columns.iter_mut().zip(copied);
             claims
-                .filter(|(_, of)| **of == index)
+                .filter(|(_, of)| *of == Expr::Column(index))
                 .for_each(|(copy, _)| (copy.ty, copy.modifier) = (ty, modifier));
         }
         self.rebind_checks(id, index)
@@ -417,7 +422,7 @@ impl Editor {
         table.columns[column].name = name;
         // A duplicate's error names the columns of the claims.
         for unique in table.uniques.clone() {
-            if let Some(at) = unique.columns.iter().position(|own| *own == column) {
+            if let Some(at) = unique.values().iter().position(|own| *own == Expr::Column(column)) {
                 self.annotate(unique.claims).columns[at].name = rename.newname.clone();
             }
         }

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use pg_query::protobuf::ConstrType;
 use tributary_schema::{
-    Check, CheckText, Column, Constraint, Declaration, Query, Rel, Table, TableId, Unique,
+    Check, CheckText, ClaimFormula, Column, Constraint, Declaration, Field, Query, Rel, Table,
+    TableId, Unique,
 };
 use tributary_value::{Expr, SqlError, SqlResult, Type, Value};
 
@@ -283,20 +284,34 @@ impl Editor {
                 references: None,
             });
         }
-        let copied = columns.iter().chain(&table.key).map(|&column| {
-            let Column { name, ty, modifier, .. } = &table.columns[column];
-            Column { not_null: true, ..plain_column(name, *ty, *modifier) }
+        let claimed = columns.iter().map(|column| table.columns[*column].field()).collect();
+        self.add_claims(id, name, (columns, None), claimed);
+    }
+
+    /// Adds a [`Unique`] of these columns and this formula, whose values are `claimed`.
+    pub(super) fn add_claims(
+        &mut self,
+        id: TableId,
+        name: String,
+        (columns, formula): (Vec<usize>, Option<ClaimFormula>),
+        claimed: Vec<Field>,
+    ) {
+        let (table, width) = (self.table(id).clone(), claimed.len());
+        let key = table.key.iter().map(|column| table.columns[*column].field());
+        let copied = claimed.into_iter().chain(key).map(|Field { name, ty, modifier }| Column {
+            not_null: true,
+            ..plain_column(&name, ty, modifier)
         });
         let claims = TableId(self.catalog.next_id());
         let definition = Table {
             columns: copied.collect(),
-            key: (0..columns.len()).collect(),
+            key: (0..width).collect(),
             key_name: name.clone(),
             hidden: true,
             ..Table::empty(claims, &name)
         };
         self.catalog.tables.insert(claims, Arc::new(definition));
-        self.revise(id).uniques.push(Unique { name, columns, claims });
+        self.revise(id).uniques.push(Unique { name, columns, claims, formula });
         self.validate(id, Constraint::Unique(claims));
     }
 }

@@ -221,7 +221,7 @@ impl Editor {
     pub(super) fn unique_keys(&self, id: TableId) -> Vec<BTreeSet<usize>> {
         let table = self.table(id);
         let implied = self.catalog.declarations_of(id).filter(|known| known.references.is_none());
-        let uniques = table.uniques.iter().map(|unique| &unique.columns);
+        let uniques = table.uniques.iter().filter_map(tributary_schema::Unique::plain_key);
         let keys = implied.map(|known| &known.columns).chain(uniques).chain([&table.key]);
         keys.map(|key| key.iter().copied().collect()).collect()
     }

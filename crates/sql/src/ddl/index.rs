@@ -7,16 +7,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pg_query::protobuf::SortBy;
 use tributary_schema::{
-    Catalog, Constraint, IndexKey, IndexPart, IndexText, Ordering, SourceId, TableId,
+    Catalog, ClaimFormula, Constraint, Field, IndexKey, IndexPart, IndexText, Ordering, SourceId,
+    Sql, TableId,
 };
-use tributary_value::{Direction, SqlResult};
+use tributary_value::{Direction, Expr, SqlResult, Type};
 
 use super::Editor;
 use super::constraint::{check_indexable, check_unique};
 use super::index_rules::{check_class, check_immutable, check_method};
 use crate::ast::{self, N, Node, each, pg, required};
-use crate::bind::{Binder, check_collation, column_name, column_of, direction};
-use crate::definition::{record_index_expression, recorded_as};
+use crate::bind::{Binder, check_collation, check_equality, column_name, column_of, direction};
+use crate::definition::{Viewpoint, record_index_expression, recorded_as};
 use crate::error::{bail, refuse};
 
 /// Builds the indexes of a catalog that only describes them, as one from a backup does.
@@ -74,11 +75,7 @@ impl Editor {
         if index.unique {
             refuse(&[
                 (text.method != "btree", &format!("a unique index USING {}", text.method)),
-                (
-                    columns.len() < text.keys().len(),
-                    "a unique index on an expression or with an operator class",
-                ),
-                (text.predicate.is_some(), "a partial unique index"),
+                (!text.keys().iter().all(has_plain_class), "a unique index with an operator class"),
                 (index.nulls_not_distinct, "NULLS NOT DISTINCT"),
             ])?;
             check_unique(self.table(id), &columns)?;
@@ -106,7 +103,11 @@ impl Editor {
             "" => self.name_after(id, &element_names(index), "idx"),
             given => self.index_name(id, given, &[], "idx")?,
         };
+        let needs_formula = columns.len() < text.keys().len() || text.predicate.is_some();
         self.catalog.texts.indexes.insert(name.clone(), text);
+        if index.unique && needs_formula {
+            return self.add_unique_formula(id, name, index);
+        }
         if self.set_check_of_index(id, &name)? {
             self.validate(id, Constraint::Check(name.clone()));
         }
@@ -117,6 +118,51 @@ impl Editor {
         } else {
             self.notice(format!("index \"{name}\" is recorded but not built: only a B-tree or hash index that starts with a column is"));
         }
+        Ok(())
+    }
+
+    /// For a unique index that is partial or is on expressions, whose text has been recorded under `name`.
+    fn add_unique_formula(
+        &mut self,
+        id: TableId,
+        name: String,
+        index: &pg::IndexStmt,
+    ) -> SqlResult<()> {
+        let (table, text) = (self.table(id), &self.catalog.texts.indexes[&name]);
+        let bind = |sql: &Sql| {
+            let written = Viewpoint::of(&self.catalog).index_expression(sql, table, &name)?;
+            let recorded = record_index_expression(&written, table, &self.catalog)?;
+            self.require_utc(recorded.has_local_literal, "a unique index with a time in it")?;
+            refuse(&[(
+                !recorded.bound.is_total(),
+                "a unique index with an expression that can fail",
+            )])?;
+            SqlResult::Ok((recorded.bound, written))
+        };
+        let (mut values, mut claimed) = (Vec::new(), Vec::new());
+        for (part, element) in text.keys().iter().zip(each!(IndexElem, index.index_params)) {
+            let (value, field) = match &part.key {
+                IndexKey::Column(column) => (Expr::Column(*column), table.columns[*column].field()),
+                IndexKey::Expression(sql) => {
+                    let ty =
+                        Binder::new(&self.catalog).over_row(required(&element.expr)?, table)?.1;
+                    bind(sql).map(|(value, name)| (value, Field { name, ty, modifier: -1 }))?
+                }
+            };
+            check_equality(field.ty)?;
+            refuse(&[(
+                field.ty.element().unwrap_or(field.ty) == Type::Jsonb,
+                "jsonb in a unique index",
+            )])?;
+            values.push(value);
+            claimed.push(field);
+        }
+        let predicate = text.predicate.as_ref().map(bind).transpose()?;
+        let conditions = predicate.map_or(Vec::new(), |(it, _)| it.into_conjuncts());
+        let read: BTreeSet<usize> =
+            values.iter().chain(&conditions).flat_map(Expr::columns).collect();
+        let formula = Some(ClaimFormula { values, conditions });
+        self.add_claims(id, name, (read.into_iter().collect(), formula), claimed);
         Ok(())
     }
 
@@ -212,11 +258,14 @@ fn built_elements(text: &IndexText) -> Option<Vec<(usize, Direction)>> {
     Some(plain_elements(text)).filter(|elements| is_ordinary && !elements.is_empty())
 }
 
+/// Text already sorts by its bytes, which is all that the pattern classes ask for.
+fn has_plain_class(part: &IndexPart) -> bool {
+    part.class.as_ref().is_none_or(|class| class.ends_with("_pattern_ops"))
+}
+
 fn plain_column(part: &IndexPart) -> Option<usize> {
-    // Text already sorts by its bytes, which is all that the pattern classes ask for.
-    let is_plain = part.class.as_ref().is_none_or(|class| class.ends_with("_pattern_ops"));
     match part.key {
-        IndexKey::Column(column) if is_plain => Some(column),
+        IndexKey::Column(column) if has_plain_class(part) => Some(column),
         _ => None,
     }
 }

@@ -80,10 +80,8 @@ CREATE TABLE u (a int, b int GENERATED ALWAYS AS (a) STORED)
 --> 0A000: a generated column is not supported
 CREATE TABLE u (a timestamptz CHECK (a < now()))
 --> 0A000: a function such as now() or random() in a CHECK is not supported
-CREATE UNIQUE INDEX ON t (a) WHERE a > 0
---> 0A000: a partial unique index is not supported
 CREATE UNIQUE INDEX ON t ((a + 1))
---> 0A000: a unique index on an expression or with an operator class is not supported
+--> 0A000: a unique index with an expression that can fail is not supported
 CREATE UNIQUE INDEX ON t USING gin (b)
 --> 0A000: a unique index USING gin is not supported
 ALTER TABLE t ALTER a TYPE text

@@ -218,7 +218,7 @@ async fn an_import_that_is_interrupted_once_it_has_sent_its_commit_still_lists_i
 
 #[tokio::test]
 async fn an_import_that_loses_its_connection_as_its_tables_appear_still_lists_its_omissions() {
-    let at_once = "CREATE TABLE t (id int, s text); CREATE UNIQUE INDEX one ON t (lower(s));
+    let at_once = "CREATE TABLE t (id int, s text); CREATE UNIQUE INDEX one ON t ((id + 1));
         CREATE RULE soft AS ON DELETE TO t DO NOTHING";
     let in_parts = format!(
         "{at_once}; DO $$ BEGIN FOR n IN 1..12 LOOP EXECUTE format(
