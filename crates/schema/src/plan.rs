@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tributary_value::Expr;
+use tributary_value::{Expr, Function, MathOp};
 
 use crate::{Aggregate, Over, SortKey, Source};
 
@@ -144,6 +144,17 @@ impl Plan {
         let mut probes = Vec::from_iter(&self.decorations);
         self.body(false).find_probes(false, &mut probes);
         probes
+    }
+
+    /// Whether it sums the totals of runs of values, as a rank on a leaderboard does.
+    pub fn counts_a_rank(&self) -> bool {
+        let mut scans = Vec::new();
+        self.body(false).find_probes(true, &mut scans);
+        let is_run = |key: &SortKey| {
+            matches!(key.expr, Expr::Call(Function::Math(MathOp::ShiftRight, _), _))
+        };
+        let mut sources = scans.iter().map(|scan| &scan.source.definition);
+        sources.any(|it| it.tally.is_some() && it.order.first().is_some_and(is_run))
     }
 
     /// The positions of the decorations without which a row may not be shown.

@@ -35,9 +35,6 @@ pub struct Upstream {
     pub release: Option<u32>,
     /// The database's own.
     pub collation: Collation,
-    /// The order of the Latin letters in that, as `CollateOp::Letters` takes it, if its language is known to go letter by letter.
-    #[serde(default)]
-    pub alphabet: Option<String>,
     /// Built-in functions of which the database has versions of its own, for types that we hold.
     pub overloaded: BTreeSet<String>,
     /// The database's own that may unlog a table or take its key, in lower case.
@@ -62,6 +59,9 @@ pub struct Upstream {
     /// a pool, which is harmless, since answers are right either way.
     #[serde(default, rename = "pool")]
     pub waiting_hits: Option<u32>,
+    /// The order of the Latin letters in its `collation`, as `CollateOp::Letters` takes it, if its language is known to go letter by letter.
+    #[serde(default)]
+    pub alphabet: Option<String>,
 }
 
 impl Upstream {

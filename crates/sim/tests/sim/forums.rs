@@ -1,6 +1,6 @@
 //! Cached trees and ranks: at their limits, and while a node is down.
 
-use crate::stage::Stage;
+use crate::stage::{Stage, Statistic};
 
 const ANCESTORS: &str = "WITH RECURSIVE up AS (SELECT id, author FROM threads WHERE id = $1
     UNION ALL SELECT t.id, t.author FROM up JOIN threads t ON t.id = up.author) SELECT";
@@ -50,4 +50,22 @@ async fn trees_and_ranks_stay_current_while_a_node_is_down() {
     stage.fleet.boot(2);
     stage.fleet.until_healthy().await;
     expect(["20 5 9 2", "80 82 83", "319"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rank_takes_under_a_kilobyte_on_a_quiet_node() {
+    let stage = Stage::new().await;
+    stage.run("INSERT INTO threads SELECT n, 0, n * 7 FROM generate_series(1, 3000) n").await;
+    stage.run(&format!("CREATE CACHE ranks AS {RANK}")).await;
+    for round in 0..4 {
+        for id in (100..3000).step_by(300) {
+            let rank = stage.run(&RANK.replace("$1", &id.to_string())).await;
+            assert_eq!(rank, (3001 - id + round).to_string());
+        }
+        stage.run(&format!("UPDATE threads SET score = 99999 WHERE id = {round} + 1")).await;
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    }
+    let (keys, bytes) =
+        (stage.statistic(Statistic::Keys).await, stage.statistic(Statistic::Bytes).await);
+    assert!(keys >= 10 && bytes < 1000 * keys, "{bytes} bytes for {keys} keys");
 }

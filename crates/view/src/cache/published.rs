@@ -39,6 +39,8 @@ pub struct Published {
     pub(crate) start: Option<usize>,
     /// As a count is: its body reads nothing. Its changes are trifles, and its keys lead to few other results.
     pub(crate) is_only_decorations: bool,
+    /// One write can change all of its keys, so circuits would each take a step for it. Pages wait until they are read.
+    pub(crate) is_rank: bool,
     pub(crate) program: Program,
     pub(crate) patterns: Patterns,
     pub(crate) shelves: Shelves,
@@ -71,6 +73,7 @@ impl Published {
             shelves: Shelves::new(definition.clone()),
             start: start_of(&definition),
             is_only_decorations: first_scan(&plan.body).is_none(),
+            is_rank: plan.counts_a_rank(),
             fill_cost: FillCost::default(),
             upkeep: Upkeep::default(),
             oversized: Oversized::default(),

@@ -60,7 +60,7 @@ impl Keeping {
 
     /// Whether this node has no time for a cache's circuits, and can do without them and their owners.
     pub fn prefers_pages(&self, cache: &Published) -> bool {
-        cache.fill_cost.is_at_hand() && self.is_busy()
+        cache.fill_cost.is_at_hand() && (cache.is_rank || self.is_busy())
     }
 
     /// Whether a result's readers make a page of it instead, so that no step has to wait for it.

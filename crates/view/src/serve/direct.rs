@@ -146,7 +146,8 @@ impl Direct {
     pub fn read(&self, read: Read, has: Has, out: &mut BytesMut) -> Option<Answer> {
         let (Keeping { host, residents, policy, .. }, cache) = (&*self.keeping, read.request.cache);
         let cost = &cache.fill_cost;
-        let is_busy = self.keeping.charge_for_circuits(cost.of_keeping() + host.hidden_work());
+        let is_busy = cache.is_rank
+            || self.keeping.charge_for_circuits(cost.of_keeping() + host.hidden_work());
         let resident = residents.find(read.key);
         let suits = match &resident {
             Some(resident) => has == Has::Page || self.keeping.reassembles(resident),
@@ -177,7 +178,7 @@ impl Direct {
     /// its owner, so it must not wait among the misses before asking there.
     pub fn is_worth_waiting(&self, cache: &Published, key: &Key) -> bool {
         cache.fill_cost.may_be_direct()
-            && (self.keeping.is_busy() || self.keeping.pages.has_hash(key.hash))
+            && (cache.is_rank || self.keeping.is_busy() || self.keeping.pages.has_hash(key.hash))
             && !self.keeping.residents.contains(key)
     }
 
@@ -295,10 +296,11 @@ impl Direct {
         if has == Has::Page {
             cache.upkeep.record_change(true);
         }
-        let is_cheap = cache.upkeep.exceeds(price);
+        let is_cheap = cache.is_rank || cache.upkeep.exceeds(price);
         // Many keys, such as cursors, are never read again.
-        let is_hopeful =
-            has == Has::Page || runs >= 2 || pages.is_roomy() && self.keeping.is_busy();
+        let is_hopeful = has == Has::Page
+            || runs >= 2
+            || pages.is_roomy() && (cache.is_rank || self.keeping.is_busy());
         let is_kept = is_hopeful && self.keeping.has_sources_of(cache) && {
             self.keeping.stamp_frames(made.served.epoch);
             let reads = (has == Has::Nothing).then_some(runs);
