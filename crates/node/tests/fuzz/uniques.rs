@@ -70,6 +70,8 @@ fn such_an_index_is_no_key_and_follows_its_columns() {
         "CREATE TABLE child (team int REFERENCES t (team))",
         "INSERT INTO t VALUES (3, 1, 'b', NULL, 0) ON CONFLICT (team) DO NOTHING",
         "INSERT INTO t VALUES (3, 2, 'a', NULL, 0) ON CONFLICT (email) WHERE gone IS NOT TRUE DO NOTHING",
+        "CREATE UNIQUE INDEX some_ids ON t (id) WHERE gone",
+        "INSERT INTO t VALUES (1, 1, 'a', NULL, 0) ON CONFLICT (id) WHERE gone DO UPDATE SET n = 0",
         "ALTER TABLE t RENAME email TO address",
         "ALTER TABLE t ALTER address TYPE text, ALTER id TYPE bigint",
         "INSERT INTO t VALUES (3, 2, 'A', NULL, 0)",

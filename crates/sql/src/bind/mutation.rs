@@ -308,8 +308,16 @@ impl<'a> Binder<'a> {
         let is_meant = |name: &str, columns: &[usize]| {
             is_named(name, columns.iter().copied().map(Expr::Column).collect())
         };
+        // An index of all rows meets every conflict that a partial one of the same values does.
+        let has_whole = is_meant(&table.key_name, &table.key)
+            || table.uniques.iter().any(|it| is_named(&it.name, it.values()) && it.covers(&[]));
+        let known = if has_whole { &[][..] } else { &known };
         let fits =
-            |it: &tributary_schema::Unique| is_named(&it.name, it.values()) && it.covers(&known);
+            |it: &tributary_schema::Unique| is_named(&it.name, it.values()) && it.covers(known);
+        refuse(&[(
+            !has_whole && table.uniques.iter().filter(|it| fits(it)).count() > 1,
+            "an ON CONFLICT that fits several partial indexes",
+        )])?;
         // One that is still being built would not find the older rows.
         if let Some(index) = table
             .uniques
