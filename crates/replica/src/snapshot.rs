@@ -6,7 +6,7 @@
 //!
 //! A key costs each end far more than its bytes cost the network or the disk. So a large snapshot goes in several
 //! *strands* at once, each with its own keys, threads and files. The chunk that completes it is sent only once all
-//! others have been taken.
+//! others have been taken, and is refused unless the receiver still has them all.
 //!
 //! There is no set rate. Each end spends its own node's budget for every chunk, and the two work at once.
 
@@ -72,9 +72,16 @@ pub struct Chunk {
     pub strand: usize,
     pub strands: usize,
     pub sequence: u32,
-    pairs: Pairs,
+    pub pairs: Pairs,
     /// Only on the last chunk of the first strand.
-    pub completes: Option<Summary>,
+    pub completes: Option<Completion>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Completion {
+    pub summary: Summary,
+    /// How many chunks of each strand have gone before. A receiver that took some of those may since have begun again.
+    pub lengths: Vec<u32>,
 }
 
 impl Message for Chunk {
@@ -93,9 +100,11 @@ impl Chunk {
         self.strands <= MOST_STRANDS
             && self.strand
                 < if self.completes.is_some() { self.strands.min(1) } else { self.strands }
-            && self.completes.as_ref().is_none_or(|Summary { applied, .. }| {
-                applied.membership.is_known() && (1..=self.term).contains(&applied.entry.term)
-            })
+            && self.completes.as_ref().is_none_or(
+                |Completion { summary: Summary { applied, .. }, .. }| {
+                    applied.membership.is_known() && (1..=self.term).contains(&applied.entry.term)
+                },
+            )
     }
 }
 
@@ -144,7 +153,7 @@ pub async fn send(
     let least_bytes = LEAST_CHUNKS * node.options.snapshot_chunk_bytes;
     let runs = node.host.blocking(move || divide(&*store, ranges, most, least_bytes)).await;
     let (id, strands) = (group.id, runs.len());
-    // Returns the first strand's last chunk, which it has not sent.
+    // Returns how many chunks it has sent, and the first strand's last one, which it has not.
     let carry = async |(strand, run)| {
         let chunk = |sequence, pairs| Chunk {
             group: id,
@@ -165,14 +174,22 @@ pub async fn send(
             sequence += 1;
         }
         match strand {
-            0 => Ok(Some(chunk(sequence, pairs))),
-            _ => deliver(node, to, chunk(sequence, pairs)).await.map(|()| None).ok_or(()),
+            0 => Ok((sequence, Some(chunk(sequence, pairs)))),
+            _ => deliver(node, to, chunk(sequence, pairs))
+                .await
+                .map(|()| (sequence + 1, None))
+                .ok_or(()),
         }
     };
     let carrying = Vec::from_iter(runs.into_iter().enumerate().map(carry));
-    let last = try_join_all(carrying).await.ok()?.swap_remove(0)?;
+    let (lengths, mut lasts): (_, Vec<_>) = try_join_all(carrying).await.ok()?.into_iter().unzip();
     let summary = Summary { births: group.births.lock().clone(), ..summary };
-    deliver(node, to, Chunk { completes: Some(summary), ..last }).await
+    deliver(
+        node,
+        to,
+        Chunk { completes: Some(Completion { summary, lengths }), ..lasts.swap_remove(0)? },
+    )
+    .await
 }
 
 pub type Delivery = (Box<Chunk>, Responder<Chunk>);
@@ -239,7 +256,7 @@ impl Strand {
     async fn pack(&mut self, node: &Node) -> Result<Option<(u64, Summary, Responder<Chunk>)>> {
         while let Some((chunk, responder)) = self.chunks.recv().await {
             let Chunk { transfer, pairs, completes, .. } = *chunk;
-            let Some(summary) = completes else {
+            let Some(Completion { summary, .. }) = completes else {
                 responder.reply(true);
                 spend_on(node, pairs.bytes()).await;
                 self.append(node, pairs).await?;

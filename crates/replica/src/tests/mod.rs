@@ -10,6 +10,7 @@ mod recovery;
 mod replay;
 mod resumes;
 mod service;
+mod strands;
 
 use std::cell::Cell;
 

@@ -67,6 +67,10 @@ impl Slot {
             Incoming::Packing { transfer, lines, .. } if chunk.transfer == *transfer => lines,
             _ => return responder.reply(false),
         };
+        let taken = lines.iter().map(|(next, _)| next);
+        if chunk.completes.as_ref().is_some_and(|it| !taken.eq(&it.lengths)) {
+            return responder.reply(false);
+        }
         let Some((next, line)) = lines.get_mut(chunk.strand).filter(|it| it.0 == chunk.sequence)
         else {
             return responder.reply(false);
