@@ -190,3 +190,14 @@ The logs do not say for what: an undecided prepare, a lock's tenancy, or the las
 | the two with `--kept` | Too few hits of kept results earn overtime, as other counts do. | The same 200 are demanded. |
 | those of 12 and 17 nodes, and `psql_and_pgbench` | They book two more cores. | They assert the same. It would hide a stall that needs a busier machine. |
 | the two of 17 nodes | They ask for relays, which they had lost unedited when trees became flat up to 64 nodes. A third is new, for the flat tree with a schedule. | As before that change. |
+
+## For pages and routine work
+
+Another than their authors read these against their diffs.
+
+| test | verdict |
+| --- | --- |
+| `lists_that_cannot_be_split_…` in `herds.rs` | **Less strict.** It now warms the shared key first. A cold herd of different lists may each read it, which is a known issue, and breaks B11. |
+| two in `slices.rs` | One allows more evictions before its reads, and demands the same answers. The other now demands the budget at once, for a smaller row. |
+| the other tests that followed the deletion of cells | As strict. |
+| `automatic_caches_rest_while_they_lose_…` | It writes more for each read, and asserts the same. |

@@ -1199,3 +1199,27 @@ Four defects that still showed had no known issue, and now have: a long row that
 **The history check** now judges Pools with `--follow`, and by what reads have shown. It caught `nobody-waits` in 23 runs of 23, and with its new large writes `rounds-commit-apart` in 11 of 11.
 With `--relays`, five nodes keep a schedule. That caught `released-when-announced` in only four runs of five, so no test demands it. Its three new fault tests were each run five times, and the one above failed once.
 In CI the new verdict then blamed correct reads once, since it judged a read in a snapshot by its own time. That is mended in `a12835dd`.
+
+## Lines of prepares, flat trees and cached ranks
+
+The same outside checker ran on five shared cores, at a load of 50 to 210. It gained loads for hot rows across shards, and for cached windows, ranks and recursions beside their uncached twins.
+Each node can have its own offset and jumps of the clock, but **not its own rate**.
+
+| build | runs | outcome |
+| --- | --- | --- |
+| `e17cd425` | 3, 5, 7, 8, 17 and 18 nodes, the last two with the schedule. 3 and 5 in front of a PostgreSQL. | Nothing was lost or wrong. On eight nodes, one slow uncached read got `57014`. A run of pages was flagged for the checker's own faults. |
+| `e17cd425` | An archive whose cluster went back to old disks or accepted a loss, five times. One under faults. | Each ended where the histories parted, so `e9151153` holds. |
+| `e17cd425` | The 315 scripts of earlier bugs that take under 25 s. About 80 longer ones were not run. | 309 passed, five showed known issues, and t6 could not set itself up. |
+| `b11627b0` | Pages on 3 nodes, and 18 nodes. 514 random caches of windows, ranks, recursions and rankings, against PostgreSQL. | Kept. All 27,944 reads agreed. |
+| `1fac34e8`, `d484d52d` | 3 with lines of prepares, 1 with pages, 1 in front of a PostgreSQL. `kill_among_large_writes`, five times. | Kept. Writes resumed in 0.26 to 0.35 s. |
+| unique formulas, before they were merged | 4,500 random writes and migrations against PostgreSQL, and nine racing writers | No duplicate, and no stale claim. |
+
+**"Did not recover in time" was starvation.** On one core, the same five nodes fail that check before any fault: they ran for 38 s, and waited 1,275 s for the core. The check wants 200 rows updated through each node
+in 2 s. On five cores those clusters recover in 3 to 11 s. The two earlier runs' own files are gone, so for them this is inferred.
+
+| defect | found by | fixed by |
+| --- | --- | --- |
+| A replica that restarted while it took a snapshot in strands could install only the first strand. | reading | each strand's length in the last chunk |
+| Every node panicked from the 16th rebuild of the sequencer, whose epoch no longer fitted a stamp. | reading | `c501d5ca` |
+| The tests of 17 nodes had lost their relays when trees became flat. | reading | `827c8e6a` |
+| `ON CONFLICT` goes by one unique index, where PostgreSQL goes by all that fit. | random statements | `71121123` |

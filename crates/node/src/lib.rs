@@ -21,7 +21,7 @@ use tributary_view::Views;
 /// All that can be set of a node, apart from its sockets and disks.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// The hard budget for all view state, in bytes.
+    /// The budget for all view state, in bytes.
     pub cache_memory: usize,
     /// See [`tributary_view::Config`].
     pub eager_results: usize,

@@ -56,7 +56,7 @@ pub struct Options {
     /// How other nodes reach this one, if not at --peer. It is the node's identity
     #[arg(long, value_name = "HOST:PORT", value_parser = host_and_port, env = "TRIBUTARY_ADVERTISE")]
     pub(super) advertise: Option<Address>,
-    /// The hard budget for cached results and all that is kept to maintain them
+    /// The budget for cached results and all that is kept to maintain them. A large result can pass it briefly
     #[arg(long, value_name = "SIZE", default_value = "256MiB", env = "TRIBUTARY_CACHE_MEMORY")]
     cache_memory: Size,
     /// When a node keeps only the replies of cheap keys, and runs their queries again for a change. That is
