@@ -57,6 +57,16 @@ async fn a_list_that_keeps_coming_back_is_kept_whole_until_it_is_evicted() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_list_is_a_hit_from_its_third_read() {
+    let stage = stage().await;
+    for _ in 0..2 {
+        read(&stage, "1,2,3", 0).await;
+    }
+    assert_eq!(read(&stage, "1,2,3", 0).await, ("1,1 2,2 3,3".into(), 0));
+    assert_eq!(stage.total("tributary_cache_hits_total"), 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_offset_applies_to_the_whole_list() {
     let stage = stage().await;
     for _ in 0..12 {

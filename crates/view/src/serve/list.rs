@@ -22,7 +22,6 @@ use crate::cache::published::CacheHandle;
 use crate::cache::tally::{self, Answer};
 use crate::circuit::dataflow::shown_range;
 use crate::keep::Keeping;
-use crate::keep::policy::POPULAR;
 use crate::key::Key;
 use crate::render::merge;
 use crate::request::{At, Formats, Request, Served};
@@ -188,7 +187,7 @@ impl List<'_> {
         is_resident(first).await && !join_all(absent.map(is_resident)).await.contains(&false)
     }
 
-    /// Keeps the list whole, if it keeps coming back, before its parts are popular. One that has to be sorted is kept sooner.
+    /// Keeps the list whole, if it comes back. That is before its parts are popular.
     fn adopt(&self, misses: &Misses, request: &Request, whole: &Key, bytes: usize) {
         let Keeping { policy, residents, .. } = &*misses.keeping;
         let (saving, reads) = (
@@ -198,10 +197,7 @@ impl List<'_> {
         let is_costly = |args: Row| {
             residents.find(&Key::new(request.cache, &args)).is_some_and(|it| it.is_costly)
         };
-        if reads >= if is_sorted(request.cache) { 2 } else { POPULAR - 2 }
-            && policy.admits_copy(saving, reads, bytes)
-            && !self.parts().any(is_costly)
-        {
+        if reads >= 2 && policy.admits_copy(saving, reads, bytes) && !self.parts().any(is_costly) {
             misses.filler.adopt(request, whole, saving, bytes);
         }
     }
