@@ -13,7 +13,7 @@ Cells reached into nine files, and had late, lost, optional and covered forms. T
 | The maintainer's own slab and striped tables | 190 | A B-tree by the key's hash, which is also how victims are sampled. |
 | Correcting reckoned costs by each cache's and node's pace | 50 | The meter's steps. |
 
-**The crate has about 19,350 lines, which include 640 for [windows and recursions](forum-pages.md) and 250 for the changes below. The aim of 18,000 is missed.**
+**The crate has 19,446 lines, which include 640 for [windows and recursions](forum-pages.md) and about 300 for the changes below. The aim of 18,000 is missed.**
 
 ## The options for a circuit's decorations
 
@@ -28,6 +28,8 @@ An idle circuit that shows a changed name is parked, and its next reader waits f
 
 **What deleting the lookups in common costs.** 150 lists that cannot be split, with one element of 401 lookups in common, made about 1,200 lookups for it on three nodes with no memory for source keys. They now make 60,300.
 With that memory, only those that start before the first has been answered ask the shards.
+
+*A wrong guess:* that a list could wait for its sixth read to be kept whole. Its parts had been kept from their second, and Django's and SQLAlchemy's pages then had no hit in five loads. It is now kept from its second.
 
 ## Why thrift stays
 
@@ -58,6 +60,18 @@ So a node that can afford circuits within a fiftieth of its time still has them.
 | µs for a read | 25.5, 29.9 | 26.7, 33.3 |
 
 **So there are 5 to 18% fewer runs, and no gain in CPU shows.** The same build took from 21.7 to 33.3 µs within minutes.
+
+| three nodes of one core, saturated, the same two builds | before | after |
+| --- | --- | --- |
+| Zipf 0.8: thousands of reads a second for each core | 23.6, 34.9, 22.9 | 21.8, 29.9, 16.6 |
+| reads there that ran a program, % | 57, 56, 56 | 57, 56, 57 |
+| in the last pair, % of samples: the kernel, the gateway, this crate by name | 38.5, 3.3, 8.7 | 38.8, 3.3, 7.8 |
+| `docket` at scale 0.2, one run each: reads that ran a program, % | 23 | 15 |
+| its pages a second | 9,183 | 11,569 |
+| its results on one node, MB | 51 | 69 |
+
+**Zipf 0.8 gained nothing, and the later build was the slower in all three pairs,** as in both on the rig. The kernel's and the gateway's shares did not move, and each read costs them the same, so we take that for the machine,
+whose load was about three times its cores. It should be timed again on a quiet one.
 
 ## Asking other nodes before a refusal
 
