@@ -179,11 +179,12 @@ The logs do not say for what: an undecided prepare, a lock's tenancy, or the las
 
 ## To need no luck
 
-[The reasons](luck.md) are apart. Another than their author read the first four, and found them as strict but for the third.
+[The reasons](luck.md) are apart. Another than their author read the first, and the three for every run or for given hosts. Only the overtime was found less strict.
 
 | test | change | verdict |
 | --- | --- | --- |
 | `catches_histories_that_merge` | It restarts without clients first, and its returning node holds no replica. A sound run of that story is new. | As strict: it demands the same complaint. Both sound runs also demand the row once more. |
+| `catches_a_direct_fill_that_lags` | Its nodes are thrifty, where they had small caches. | It demands the same verdicts. It no longer shows that `kill_among_direct_fills` would notice that bug. |
 | every fault run with own tables | Each node has one more client of a sequence, and sessions leave when a story sends them away. | As strict. |
 | every fault run | Its 30 s of overtime begin after its last fault. | No limit on a promise changed. The floor on throughput is lower for stories that outlast their run's time. |
 | runs on given hosts | Watchers hold a cursor, so an overloaded node keeps them. | The old ones took a documented `57P01` for a refused hit. CI has no such run. |

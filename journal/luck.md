@@ -23,8 +23,8 @@ For each planted bug, the violations of the promise that it must break were coun
 | test | violations | what was done |
 | --- | --- | --- |
 | `catches_a_holder_with_no_lease` | 4 to 9, in five runs | Its one client on the cut-off node chose among three sequences, and waited half a second for each of the other two. By that, about one run in 500 had none. Each node now has a client that asks only for its own: 39. |
-| `catches_a_direct_fill_that_lags` | 11, 13 | nothing |
-| `catches_an_old_announcement` | 19, 39 | nothing |
+| `catches_a_direct_fill_that_lags` | 11 and 13, and after cells were deleted 4, 6 and 13 | It needs a direct fill of a key that the last epoch changed, and small caches made few of those. Its nodes are now thrifty, and make one for most changes: over 900. |
+| `catches_an_old_announcement` | 19, 39, and later 10 | nothing |
 
 Sixty-one sound runs were made three at a time on five cores, which is about half of what CI gives them.
 

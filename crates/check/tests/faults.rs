@@ -237,7 +237,7 @@ catches! {
     catches_a_mirror_that_goes_stale: "mirror-goes-stale" under "none" breaks "Prefix",
     catches_an_excerpt_that_outlasts_a_change: "excerpt-never-ends" under "none --thrifty --nodes 5" breaks STALE,
     catches_a_reply_that_is_repeated_after_a_change: "stamps-missed" under "none --thrifty" breaks "OwnWrites",
-    catches_a_direct_fill_that_lags: "direct-fill-lags" under "none --cache-memory 64KiB" breaks STALE,
+    catches_a_direct_fill_that_lags: "direct-fill-lags" under "none --thrifty" breaks STALE,
     catches_an_old_disk_that_votes: "recovery-skipped" under "old-disk-lagging" breaks "Durable",
     catches_a_forgotten_session: "session-ignored" under "none" breaks "OwnWrites",
     catches_a_node_that_needs_no_lease: "lease-never-runs-out" under "isolate" breaks "Pools",
