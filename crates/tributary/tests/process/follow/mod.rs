@@ -37,6 +37,7 @@ mod pooling;
 mod relay;
 mod releases;
 mod reruns;
+mod routine;
 mod scales;
 #[cfg(target_os = "linux")]
 mod silence;
