@@ -101,13 +101,19 @@ async fn automatic_caches_rest_while_they_lose_but_for_costly_reads_and_those_as
     run(&client, &format!("{TABLE}; {setup}; CREATE TABLE log (n int)")).await;
     let cheap = unnative("SELECT n FROM small WHERE id = 1");
     let costly = unnative("SELECT count(DISTINCT n) FROM many");
+    // A hit is credited its query's least time, which the first calls of a new backend overstate.
+    run(&client, "BEGIN ISOLATION LEVEL REPEATABLE READ").await;
+    for _ in 0..100 {
+        run(&client, &cheap).await;
+    }
+    run(&client, "COMMIT").await;
     pair.agree(&client, &cheap).await;
     pair.agree(&client, &costly).await;
     until("the caches to rest", async || {
         for _ in 0..50 {
-            // One wait for the caches can cost less than the read saves. Eight would tip the scales.
-            for _ in 0..5 {
-                run(&client, "INSERT INTO log VALUES (1)").await;
+            // Each waits until it is applied. With over four, the scales could leave the waiting to the one hit.
+            for _ in 0..3 {
+                run(&client, "UPDATE t SET n = 0").await;
             }
             run(&client, &cheap).await;
         }
