@@ -85,6 +85,8 @@ Sixteen writers beside 30 caches made 7,531 updates a second against 19,084 stra
 
 ## What is left
 
+[Part of this has since been done](tripwires.md).
+
 - **The check of the catalogs is the largest cost,** at 0.9 to 1.4 ms for each barrier beside any commits. It is 25 subqueries of 5 to 160 µs, with no one to blame. The stream has no DDL, and no cheap sign of "no catalog has changed" was found:
   each catalog would need a tripwire of its own, as functions have.
 - **A reply still waits until its commit is applied,** and not only until the nodes have heard of it. Marking whole tables would stall every hit of a busy one. Marking keys needs a way from a row to the keys that it changes, without applying it.

@@ -1,4 +1,4 @@
-# Writes wait for scans of a large catalog (w5, w25; open)
+# Writes waited for scans of a large catalog (w5, w25)
 
 **How it shows.** Each commit's reply waits for a [check](../switches.md), and sometimes for a probe. These are medians of one run each, on a release build of `8b98e68d` and three cores, from PostgreSQL's log of durations:
 
@@ -11,5 +11,4 @@ In another run, neither script reached its own threshold. The cost still grows w
 
 **Cause.** A check reads every role and every namesake of a followed table, since any commit may have made one in a function. A probe reads every function and label.
 
-**Why it stays.** Nothing was built. Functions have a tripwire, since PostgreSQL forgets all its lists of them at any change. It forgets roles and relations singly, so a new one trips nothing.
-Leaving them to the probe would let a session read a cache for 0.1 s after its own function had hidden the table, which `follow/switches.rs` forbids. An event trigger needs a superuser, and sees no roles.
+**Fix.** Relations now have [a tripwire](../tripwires.md) too, and a probe is taken only when one trips. A check still reads every role.
