@@ -78,7 +78,29 @@ Putting a role's rights into each session's vetting would need `pg_roles`, which
 With cheaper barriers, the test of resting failed one time in ten. A kept result was credited 1.2 ms a hit for a query of 0.08, since it had been timed only on a cold backend, and is never timed again.
 One slow sighting can now only double the last. Two cold ones can still overstate it: relaying a hit now and then would cure that.
 
-RESULTS
+## What it gave
+
+`replay`, after 15 s of warming, with the data on a busy disk: PostgreSQL's CPU saved, and the median wait over straight. No answer was wrong. The builds have no profile.
+The first run after lacked the patient flush, and had the limit of a tenth. The machine was busier during the second, and Gitea and Redmine were still warming when they were timed.
+
+| app | before | after | after, on `1fac34e8` |
+| --- | --- | --- | --- |
+| Lobsters | 99%, 0.28 | 99%, 0.20 | 99%, 0.26 |
+| Gitea | −1%, 0.62 | 95%, 0.42 | 27%, 0.91 |
+| Prisma | 90%, 0.50 | 90%, 0.50 | 88%, 0.52 |
+| Spirit | 85%, 0.28 | 85%, 0.48 | 79%, 0.37 |
+| Redmine | −52%, 2.02 | 20%, 2.16 | −15%, 1.74 |
+| SQLAlchemy | −31%, 2.38 | −39%, 2.35 | −53%, 2.25 |
+| the median | 42% | 88% | 53% |
+
+| single runs | before | after |
+| --- | --- | --- |
+| PostgreSQL's CPU over straight: Django's kept connection, `ATOMIC_REQUESTS`, a connection for each page; SQLAlchemy | 0.01, 0.89, 0.98; 1.30 | 0.08, 1.19, 0.94; 1.04 |
+| the share of a core that it uses beside those with no pages, 100 votes a second included | 17 to 27% | 11 to 16% |
+| sixteen writers beside 30 caches, over straight | 41% | 63% |
+| relaying over PgBouncer's rate: TPC-B, reads by one client, by eight | 69%, 81%, 84% | 91%, 65%, 88% |
+
+Nothing was changed in how a statement is relayed, so the last line shows the noise. The tripwire was also tried by hand on PostgreSQL 13.23 and 18.6.
 
 ## What is left
 
