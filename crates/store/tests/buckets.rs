@@ -27,7 +27,8 @@ fn some_place(rng: &mut SmallRng) -> (u32, u16) {
 }
 
 fn some_batch(rng: &mut SmallRng, model: &mut Model) -> Batch {
-    let mut batch = Batch::new();
+    // Only batches with few deletions begin a bulk write.
+    let (mut batch, one_deletion_in) = (Batch::new(), *[3, 3, 40].choose(rng).unwrap());
     for _ in 0..*[1, 5, 40, 900].choose(rng).unwrap() {
         let (bucket, row) = some_place(rng);
         let written = key(bucket, row);
@@ -35,7 +36,7 @@ fn some_batch(rng: &mut SmallRng, model: &mut Model) -> Batch {
             let range = KeyRange::new(written, key(bucket + rng.random_range(0..3), row + 20));
             model.retain(|key, _| !range.contains(key));
             batch.delete_range(range);
-        } else if rng.random_ratio(1, 3) {
+        } else if rng.random_ratio(1, one_deletion_in) {
             model.remove(&written);
             batch.delete(written);
         } else {

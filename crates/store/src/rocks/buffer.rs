@@ -37,8 +37,11 @@ pub struct Buffer {
 
 /// About how much memory a batch takes once it is written.
 pub fn weigh(batch: &Batch) -> usize {
-    let keys = batch.entries().map(|entry| SLOT_BYTES + entry.bytes());
-    keys.sum::<usize>() + batch.ranges.len() * SLOT_BYTES
+    batch.entries().map(weigh_entry).sum::<usize>() + batch.ranges.len() * SLOT_BYTES
+}
+
+pub fn weigh_entry(entry: Entry) -> usize {
+    SLOT_BYTES + entry.bytes()
 }
 
 impl Default for Buffer {

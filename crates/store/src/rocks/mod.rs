@@ -50,6 +50,8 @@ use crate::{
 
 /// A batch this large is a bulk write, if enough of them come.
 const BULK_BYTES: usize = 64 << 10;
+/// One does not count if more than one part in so many of it is deletions.
+const CHURNING: usize = 16;
 /// What is only in the buffer has to be applied again from the log after a crash.
 const MAX_BUFFER_BYTES: usize = 32 << 20;
 /// The chores follow trends that take seconds.
@@ -300,6 +302,13 @@ impl Shared {
     }
 }
 
+/// A busy shard's batches are as large as a load's. But they move entries of rankings, which the buffer nets out, and
+/// they read what they write, which is slower while a memtable has anything.
+fn churns(batch: &Batch, weight: usize) -> bool {
+    let deletions = batch.entries().filter(|it| it.value.is_none());
+    deletions.map(buffer::weigh_entry).sum::<usize>() * CHURNING > weight
+}
+
 impl Layers {
     /// The newest first.
     fn buffers(&self) -> impl Iterator<Item = &Buffer> {
@@ -371,7 +380,9 @@ impl Store for RocksStore {
         let batch = abridged.as_ref().unwrap_or(batch);
         let mut layers = shared.layers.write();
         if weight >= BULK_BYTES {
-            layers.bulk = (layers.bulk + weight).min(shared.bulk_bytes() * 3);
+            if !churns(batch, weight) {
+                layers.bulk = (layers.bulk + weight).min(shared.bulk_bytes() * 3);
+            }
             if shared.is_bulk(&layers) {
                 drop(layers);
                 return waiting(Wait::Write, || shared.write_in_bulk(batch, weight));

@@ -149,3 +149,19 @@ fn a_store_reads_directly_except_while_a_bulk_write_is_in_no_file() {
         assert_eq!(store.get(&key(1, 0)).unwrap().unwrap()[..], [round]);
     }
 }
+
+#[test]
+fn large_batches_that_move_entries_stay_in_the_buffer() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = RocksStore::open(dir.path(), 8 << 20).unwrap();
+    for round in 0..40 {
+        let mut batch = Batch::new();
+        for entry in 0..1000 {
+            batch.set(&key(entry, round + 1), Some(&[0; 20]), true);
+            batch.delete(key(entry, round));
+        }
+        store.write(&batch).unwrap();
+    }
+    assert!(store.shared.disk.version_in_files().is_some(), "a memtable has them");
+    assert_eq!(store.get(&key(7, 40)).unwrap().unwrap()[..], [0; 20]);
+}
