@@ -23,7 +23,7 @@ A fourth was reasoned away: to let an unread cache's index lapse, and build it a
 
 ## What was built
 
-1. Once a table has 16 indexes, a scan whose key one of them has reads any index of that key that has no filter and the columns that it needs (`plan/src/sharing.rs`). If there is none, one is added with every column that the table's indexes read.
+1. Once a table's caches read 16 of its indexes, a scan whose key one of them has reads any index of that key that has no filter and the columns that it needs (`plan/src/sharing.rs`). If there is none, one is added with every column that the table's indexes read.
    So a body or a counter that no cache shows stays out of it. A key has two such at most.
 2. A node that has read such a cache adds its own sources to the catalog (`gateway/src/session/parting.rs`).
 3. Once they are published, it plans the cache again, under a new id. Watches follow it by name.
@@ -32,8 +32,20 @@ Nothing new is stored. A source that no plan reads yet is simply in the catalog,
 
 *First plan:* to count the rows that fills read in vain, until they had paid for a backfill. But one read of a huge key can already take seconds, and an application that reads all its caches is no worse off than before. So the first read decides.
 
+## Measured
+
+Three one-core nodes on an overloaded machine, one run. The CPU includes polling, which flatters the ratio: its 64 clients do not fill the nodes.
+
+| caches | inserts a second | µs of CPU for each | `8c35c5ac`, earlier |
+| --- | --- | --- | --- |
+| 10 | 6,102 | 224 | 239 |
+| 500 | 5,334 | 307 | 3,133 |
+
+That is 1.4 times, against 13 and the aim of three.
+
 ## What is left
 
 - A cache that was read once keeps its index for good.
-- Totals, rankings by them, lookups of a key's first row, rival join orders and sliding periods never share.
+- An own index that lapses every time, for a row that is too much for it, is built again without end. `CREATE CACHE` gives up after three.
+- Keys of flags, totals, rankings by them, lookups of a key's first row, rival join orders and sliding periods never share.
 - In front of a PostgreSQL nothing shares, since most caches there are made because they are read.

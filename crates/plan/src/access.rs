@@ -11,6 +11,7 @@ use tributary_value::{Comparison, Direction, Expr, Function, PatternOp, TextOp, 
 
 use crate::logic::*;
 use crate::sharing::{self, Shared};
+use crate::spread::Spread;
 
 /// A scan whose key and bounds are still over variables.
 pub struct Access {
@@ -100,6 +101,10 @@ impl<'a> Sources<'a> {
         }
         let own = Sources::new(&mut self.catalog.clone()).access(stored, needed, order).scan;
         let (vars, mut conditions) = (stored.vars(), Conditions::of(stored));
+        // A flag's key is a good part of the table.
+        if conditions.key.iter().all(|(inside, _)| stored.base.spread_of(inside) == Spread::Few) {
+            return None;
+        }
         let mut residual = std::mem::take(&mut conditions.filter);
         residual.append(&mut conditions.residual);
         // The ranking sorts by variables that are needed, so those are among these.

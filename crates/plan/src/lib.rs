@@ -53,7 +53,7 @@ use tributary_value::{SqlError, SqlResult, SqlState};
 
 pub use explain::{Explained, explain, outline};
 pub use footprint::{Excess, describe, excess};
-pub use sharing::{may_be_sharing, own_indexes};
+pub use sharing::{Parting, may_be_sharing, own_indexes};
 
 /// Other DDL waits meanwhile, and no plan of anything like this size could be stored.
 const LIMITS: Limits = Limits { nodes: 1 << 29, bytes: 256 << 20 };

@@ -13,7 +13,7 @@ use tributary_value::{Expr, SqlResult};
 
 use crate::footprint::scans;
 
-/// Up to this many indexes of a table, each cache gets its own at once.
+/// Until a table's caches read this many of its indexes, each gets its own at once.
 const CROWDED: usize = 16;
 /// For one key. A second is for columns that the first lacks.
 const MOST_SHARED: usize = 2;
@@ -54,7 +54,12 @@ pub fn in_place_of(
     let all = catalog.sources.values().map(|it| &it.definition);
     let all = Vec::from_iter(all.filter(|it| indexed(it) == Some(table)));
     let alike = || all.iter().copied().filter(|it| it.key == own.key);
-    if all.len() < CROWDED || alike().next().is_none() || all.contains(&own) {
+    let is_crowded = || {
+        let cached = BTreeSet::from_iter(catalog.caches.values().flat_map(|it| &it.sources));
+        let cached = cached.into_iter().filter_map(|id| catalog.sources.get(id));
+        cached.filter(|it| indexed(&it.definition) == Some(table)).count() >= CROWDED
+    };
+    if all.len() < CROWDED || alike().next().is_none() || all.contains(&own) || !is_crowded() {
         return None;
     }
     let whole = || alike().filter(|it| it.filter.is_none());
@@ -86,26 +91,38 @@ pub fn may_be_sharing(cache: &Cache) -> bool {
     scans_of_whole_keys(cache) > 0
 }
 
-/// The next catalog on the way to a cache's having its own indexes, or `None` if it has them. They are first added with no
-/// reader, so other DDL may drop them again. Once they are `published`, the cache moves to them, under a new id.
+/// The next step on the way to a cache's having its own indexes.
+pub enum Parting {
+    /// It has them.
+    Done,
+    /// This catalog adds them, with no reader. Other DDL may drop them again.
+    Add(Catalog),
+    /// These sources have yet to be published.
+    Wait(Vec<SourceId>),
+    /// In this catalog it reads them, under a new id.
+    Move(Catalog),
+}
+
+/// `published` says whether some sources of `catalog` all are.
 pub fn own_indexes(
     catalog: &Catalog,
     cache: &Cache,
     published: impl Fn(&[SourceId]) -> bool,
-) -> SqlResult<Option<Catalog>> {
+) -> SqlResult<Parting> {
     let mut next = crate::made_again(catalog, cache)?;
     let is_finer = |new: &&_| scans_of_whole_keys(new) < scans_of_whole_keys(cache);
     let Some(new) = next.cache_named(&cache.name).map(|it| &**it).filter(is_finer) else {
-        return Ok(None);
+        return Ok(Parting::Done);
     };
-    if !published(&new.sources) {
-        let is_adding = next.sources.len() > catalog.sources.len();
-        let last_id = if is_adding { next.last_id } else { catalog.last_id };
-        return Ok(Some(Catalog { sources: next.sources, last_id, ..catalog.clone() }));
+    if next.sources.len() > catalog.sources.len() {
+        let Catalog { sources, last_id, .. } = next;
+        return Ok(Parting::Add(Catalog { sources, last_id, ..catalog.clone() }));
+    } else if !published(&new.sources) {
+        return Ok(Parting::Wait(new.sources.clone()));
     }
     // Those that are being built for other caches stay.
     let mut tidy = next.clone();
     tidy.drop_unused_sources();
     next.sources.retain(|id, _| tidy.sources.contains_key(id) || !cache.sources.contains(id));
-    Ok(Some(next))
+    Ok(Parting::Move(next))
 }

@@ -108,3 +108,15 @@ async fn a_table_can_be_altered_and_dropped_while_an_index_is_being_built() {
     sleep(Duration::from_secs(5)).await;
     assert_eq!(indexes(&stage), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn caches_whose_key_is_a_flag_do_not_share() {
+    let stage = crowded().await;
+    stage.run("ALTER TABLE items ADD is_open bool").await;
+    for state in 0..3 {
+        let before = indexes(&stage);
+        let query = format!("SELECT id FROM items WHERE is_open = $1 AND state = {state}");
+        stage.run(&format!("CREATE CACHE open{state} AS {query}")).await;
+        assert_eq!(indexes(&stage), before + 1);
+    }
+}
