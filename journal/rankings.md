@@ -31,3 +31,11 @@ Scattering has no ingestion, but it rewrites the ranking with every batch of vot
 **The index stays.** Writes cost about the same either way, and only its fill does not grow with the
 number of shards. `front_page` has no key to be placed by and is filled rarely, so it stays scattered.
 Tombstones at the head of either kind are dealt with in [storage-libraries.md](storage-libraries.md).
+
+## Keeping a ranking only near its top
+
+It was not built. Moves in rankings are four in six of a vote's stored keys, but in a profile of saturating Zipf votes they were about **17% of the CPU,** half of that `front_page`.
+So a threshold could give at most 1.2 times the votes, and it needs a refill from the table whenever the top drains. Workers were 43% (flat, a third of it the kernel), applying 41%, compaction 10% and the log 4%.
+The largest single piece is the search for a duplicate vote, at 17%.
+
+Votes on one thread took 2.4 µs each to apply, at 58,500 a second with rising ids. By extrapolation 78,000 a second would need a fifth of the applying thread.

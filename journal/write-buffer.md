@@ -61,3 +61,18 @@ that column.
 A longer beat and fewer threads gained nothing that these runs could show.
 
 [The bar for an acknowledgement](write-cost.md#the-bar-for-an-acknowledgement) was missed by all of them.
+
+## A busy shard never used it
+
+A batch of many keys went straight to the database, which suits a load. But under saturating votes one tick's batch is that large too, so the buffer was passed by just when it would have netted the most.
+A large batch now stays in the buffer if over a sixteenth of it is deletions, as with moves in a ranking (`churns`).
+
+Zipf votes at saturation, in thousands a second, on three one-core nodes of a busy machine. One program without a profile, with a switch, in turn:
+
+| | | | | |
+| --- | --- | --- | --- | --- |
+| before | 23.4 | 21.7 | 22.5 | 26.3 |
+| **kept** | 25.7 | 24.8 | 27.5 | 29.7 |
+| and an overflowing buffer passes the memtable by | 22.7 | 24.2 | 26.0 | 26.3 |
+
+That is about 15%, and only at saturation.

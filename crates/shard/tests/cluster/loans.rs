@@ -322,8 +322,18 @@ async fn an_excerpt_that_has_ended_does_not_hide_one_that_covers_it() {
 /// Each slice takes longer to pull than a mirror waits for an ordinary write.
 #[tokio::test(start_paused = true)]
 async fn a_mirror_outlasts_a_large_write_and_fills_wait_for_it_instead_of_pulling() {
+    look_up_as_a_large_write_shows(1024).await;
+}
+
+/// One after another, they would take longer than a fill waits.
+#[tokio::test(start_paused = true)]
+async fn a_mirror_pulls_several_slices_of_a_large_write_at_once() {
+    look_up_as_a_large_write_shows(128).await;
+}
+
+async fn look_up_as_a_large_write_shows(keys_in_a_turn: usize) {
     const ACCOUNTS_IN_ALL: i64 = 1500;
-    let mirrors = MirrorConfig { memory: 8 << 20, survey_every: 50 * MS, keys_in_a_turn: 1024 };
+    let mirrors = MirrorConfig { memory: 8 << 20, survey_every: 50 * MS, keys_in_a_turn };
     let setup = Setup { nodes: 2, shards: 1, replicas: 1, mirrors, ..Setup::default() };
     let mut by_id = ranking(SourceKind::Index);
     by_id.key = vec![tributary_value::Expr::Column(0)];

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::stream::{FuturesOrdered, FuturesUnordered};
 use parking_lot::RwLock;
 use tokio::time::{Instant, sleep_until};
 use tributary_epoch::{Epoch, Frame};
@@ -17,7 +17,7 @@ use tributary_schema::Source;
 
 use super::Mirrors;
 use super::copy::{Copy, Edit, Label, News, Size};
-use super::news::{PULL_PATIENCE, SLICE_PATIENCE, Wanted};
+use super::news::{PULL_PATIENCE, SLICE_PATIENCE, Wanted, slices_at_once};
 use super::plan::{BLOCK_BYTES, Layout};
 use super::seed::{Seed, Seeder};
 use crate::client::Fetcher;
@@ -147,11 +147,20 @@ impl Feeder {
         if slices > 1 {
             self.copy.write().is_in_slices = true;
         }
-        for first in (u64::from(*hashes.start())..=u64::from(*hashes.end())).step_by(width as usize)
-        {
+        let at_once = if slices > 1 { slices_at_once(&self.fetcher, frames) } else { 1 };
+        let mut firsts =
+            (u64::from(*hashes.start())..=u64::from(*hashes.end())).step_by(width as usize);
+        let mut pulling = FuturesOrdered::new();
+        loop {
+            for first in firsts.by_ref().take(at_once - pulling.len()) {
+                let last = u64::from(*hashes.end()).min(first + width - 1) as u32;
+                pulling.push_back(async move {
+                    (last, self.news(&(first as u32..=last), frames, patience).await)
+                });
+            }
+            let Some((last, news)) = pulling.next().await else { return Some(()) };
+            let news = news?;
             self.copy.write().past.forget_before(self.fetcher.cluster.floor());
-            let last = u64::from(*hashes.end()).min(first + width - 1) as u32;
-            let news = self.news(&(first as u32..=last), frames, patience).await?;
             if last == *hashes.end() {
                 self.take(news, label, label.ahead.into()).await;
             } else {
@@ -159,7 +168,6 @@ impl Feeder {
                 tokio::task::yield_now().await;
             }
         }
-        Some(())
     }
 
     /// A dropped source sends no notices. This proves that it was there at every epoch that the

@@ -2,7 +2,7 @@
 //!
 //! Invariant: each change is in the news once, or its hash is among those that are lost.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,6 +25,17 @@ pub const SLICE_PATIENCE: Duration = Duration::from_secs(2);
 /// All the mirrors of a source pull the same changes at once. Beyond this many calls between them,
 /// it is better to drop the blocks, which come back down the tree of donors.
 const MOST_PULLS_IN_ALL: usize = 512;
+/// Enough to hide the round trips to nodes that are busy.
+const MOST_SLICES_AT_ONCE: usize = 8;
+
+/// How many slices of a large write in `frames` a mirror may be pulling.
+pub fn slices_at_once(fetcher: &Fetcher, frames: &[Arc<Frame>]) -> usize {
+    let spans = frames.iter().flat_map(|frame| &frame.spans);
+    let shards = BTreeSet::from_iter(spans.map(|span| span.shard));
+    let far = shards.into_iter().filter(|it| !fetcher.service.has_replica(*it)).count();
+    let in_all = far * fetcher.cluster.membership().nodes().len();
+    MOST_PULLS_IN_ALL.checked_div(in_all).unwrap_or(1).clamp(1, MOST_SLICES_AT_ONCE)
+}
 
 /// The keys of a source that have some shard hashes.
 pub struct Wanted<'a> {
