@@ -29,6 +29,8 @@ const IDLE_FACTOR: usize = 4;
 const QUEUEING: Duration = Duration::from_millis(1);
 /// But for no more than so many times as long as its step took.
 const LONGEST_REST: u32 = 5;
+/// A shard rests for the steps of at most so many, itself included. More than that are on a node with more cores.
+const MOST_TURNS: usize = 3;
 /// About what mirrors and results take over one round's changes, and the most that is allowed for all.
 const SHOWING: Duration = Duration::from_millis(10);
 const LONGEST_SHOWING: Duration = Duration::from_secs(2);
@@ -63,8 +65,15 @@ impl Rest {
 
     /// For when a write of so many `rounds` has just been committed. Each node's mirrors and results are taking it
     /// then, and readers wait for those, while they do without its outcomes and indexes.
-    pub fn after_commit(host: &Host, rounds: usize) -> Self {
-        Self::after(host, SHOWING * rounds as u32).at_most(LONGEST_SHOWING)
+    pub fn after_commit(host: &Host, rounds: usize, replicas: usize) -> Self {
+        // A node with several has only some of the shards as a rule, and its mirrors pull from the others too.
+        let times = if replicas > 1 { 2 } else { 1 };
+        Self::after(host, SHOWING * rounds as u32 * times).at_most(LONGEST_SHOWING * times)
+    }
+
+    /// After one shard's step, on a node with so many `replicas`. Each of them is taking such steps.
+    pub fn in_turn(host: &Host, took: Duration, replicas: usize) -> Self {
+        Self::after(host, took * replicas.clamp(1, MOST_TURNS) as u32)
     }
 
     pub fn at_most(self, time: Duration) -> Self {

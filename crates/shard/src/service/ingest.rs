@@ -250,7 +250,8 @@ impl Ingester {
             logged = logged && self.log(entry).await;
         }
         if is_in_steps {
-            Rest::after(&self.context.host, began.elapsed()).take(&self.context.host).await;
+            let (host, replicas) = (&self.context.host, self.context.replica_count());
+            Rest::in_turn(host, began.elapsed(), replicas).take(host).await;
         }
         // The machine turns a batch down if the index owes too much already.
         let (old, new) = (&before.sources, &self.context.reader.status().sources);
@@ -275,7 +276,8 @@ impl Ingester {
         let news = findings.values().flat_map(|it| it.news.values());
         let rounds = news.map(|it| it.most_prepares).max();
         if let Some(rounds @ 2..) = rounds {
-            Rest::after_commit(&self.context.host, rounds).take(&self.context.host).await;
+            let (host, replicas) = (&self.context.host, self.context.replica_count());
+            Rest::after_commit(host, rounds, replicas).take(host).await;
         }
         let bare = |index: &Ingesting| Ingest {
             source: index.source,

@@ -320,7 +320,7 @@ impl<'a> Leader<'a> {
             Purpose::Resolve(prepares) => {
                 prepares.iter().for_each(|prepare| _ = self.resolving.remove(prepare));
                 self.queue.prune(&self.context.reader.status());
-                if self.rounds.note_reply(&prepares, &self.context.host) && reply.is_ok() {
+                if self.rounds.note_reply(&prepares, self.context) && reply.is_ok() {
                     self.resolve();
                 }
             }
@@ -419,7 +419,7 @@ impl<'a> Leader<'a> {
             self.locking.tell(Input::Ended(&|id| fates.get(&id).copied()));
         }
         let (catalog, host) = (self.catalog.version, &self.context.host);
-        for later in outcomes.extract_if(.., |it| self.rounds.put_off(it, catalog, host)) {
+        for later in outcomes.extract_if(.., |it| self.rounds.put_off(it, catalog, self.context)) {
             self.queue.note_decided(later.transaction);
         }
         // A split waits for all prepares, and refuses others meanwhile. A new source only becomes ready later.

@@ -240,6 +240,13 @@ struct Context {
     accepts_loss: bool,
 }
 
+impl Context {
+    /// On this node, of all shards.
+    fn replica_count(&self) -> usize {
+        self.fetcher.service.replica_count()
+    }
+}
+
 impl ShardHost for Hosting {
     type Machine = ShardMachine;
 

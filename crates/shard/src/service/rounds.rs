@@ -11,6 +11,7 @@ use tokio::time::Instant;
 use tributary_epoch::{Outcome, Position, Unresolved};
 use tributary_host::Host;
 
+use super::Context;
 use crate::client::rounds::Rest;
 
 #[derive(Default)]
@@ -27,10 +28,11 @@ pub(super) struct Rounds {
 
 impl Rounds {
     /// Keeps an outcome for later, and says so, if it is one that takes long to store.
-    pub fn put_off(&mut self, it: &Unresolved, catalog: u64, host: &Host) -> bool {
+    pub fn put_off(&mut self, it: &Unresolved, catalog: u64, context: &Context) -> bool {
         let is_long = it.transaction.is_round() && it.outcome != Outcome::Aborted;
         if is_long && self.put_off.is_empty() {
-            let rest = Rest::after_commit(host, it.transaction.rounds().len());
+            let rounds = it.transaction.rounds().len();
+            let rest = Rest::after_commit(&context.host, rounds, context.replica_count());
             (self.catalog, self.rest) = (catalog, Some(rest));
         }
         self.put_off.extend(is_long.then_some(*it));
@@ -60,11 +62,11 @@ impl Rounds {
     }
 
     /// The entry with the outcomes of these prepares has been applied, or has failed. Says whether one was a round's.
-    pub fn note_reply(&mut self, prepares: &[Position], host: &Host) -> bool {
+    pub fn note_reply(&mut self, prepares: &[Position], context: &Context) -> bool {
         let Some((_, since)) = self.proposed.take_if(|(it, _)| prepares.contains(it)) else {
             return false;
         };
-        self.rest = Some(Rest::after(host, since.elapsed()));
+        self.rest = Some(Rest::in_turn(&context.host, since.elapsed(), context.replica_count()));
         true
     }
 
