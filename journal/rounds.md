@@ -106,6 +106,23 @@ Two more causes belonged to the rounds themselves:
 
 **So the stall is now the mirror's time: about 2 µs for each row, on every node.** At a million rows on one-core nodes, it would outlast the fills' patience.
 
+## Five nodes
+
+The whole check, with those changes, on a machine with a load of 50 to 140. Single runs; the limit is one bad second.
+
+| bad seconds | three nodes | five nodes |
+| --- | --- | --- |
+| 50,000 rows | 0, and 3 while the disk was saturated | 1 |
+| 250,000 rows | 1 | **7**, and 3 when drafted beforehand |
+
+Three nodes have one shard, and each has all of it. Five have five shards and three replicas each, which broke two assumptions:
+
+- **A mirror pulled its slices one after another,** each with a round trip to two busy nodes. That took 2 s, so fills stopped waiting. It now has up to eight under way.
+- **Each shard rested for as long as its own step,** so three of them kept a node's applying thread busy all the time. A shard now rests for its neighbours' steps too, and twice as long after the commit.
+
+With the first alone 250,000 rows had 6 bad seconds, and with both 1. **Those two runs prove little:** compilers took half of the cores, so the check chose a fifth of its usual rate.
+A third, at the usual 20,700 a second, was overloaded before the write showed.
+
 ## What is left
 
 - Once, an `UPDATE` of 250,000 rows failed with "a node is overloaded" while it was still reading. The nodes had just been restarted in the middle of another's outcomes. One refused read ends a statement, however long it has run.
