@@ -66,6 +66,11 @@ Earlier, one of three standard runs with `--shards 1` had no answer to a connect
 connected, logged in and prepared a statement on each node five times a second. None of those took 0.3 s. The repeats had four cores, where the standard run has ten.
 The old build's shard split during the load, and its nodes were still busy 60 s after it. Neither is so now, but nothing shows that either was the cause.
 
+## Old clusters since
+
+They gain from [lines of prepares](lines-of-prepares.md), which took most of the price off a transaction that spans shards. Their plain writes cost what they did. Merging is still not built: membership, tenancies, the spans of a frame
+and the trails of readers all assume that no shard ever goes.
+
 ## Next
 
 1. Gather the leaders of an old cluster whose stores all hold every shard, while it writes little. Time that apart from the shared write of the store, on a quiet machine.

@@ -36,7 +36,19 @@ Single runs of builds without a profile, on an overloaded machine. The last two 
 | `pgbench -i -s 100`, three nodes | Ten million rows committed after 161 s, and no node passed 1.2 GB. It was stopped during the primary keys, for want of room. |
 | an `INSERT … SELECT` of five million narrow rows, one node of four cores, beside 50 writes a second | It succeeded, in about 70 s. An `UPDATE` of them all had not ended when the run did, about 100 s later. The node never passed 490 MB, and none of 8,649 other writes took over 250 ms. |
 
-**Not measured:** an `UPDATE` or `DELETE` of millions of rows to its end, five nodes, primary keys in parallel batches, and three batches of a `COPY` in flight.
+They were later run to their ends, once each, on three nodes of one core with their data in memory. The machine was as overloaded.
+
+| | seconds | |
+| --- | --- | --- |
+| `pgbench -i -s 100` | 587 | The primary keys took 420. No node passed 1.14 GB. |
+| an `INSERT … SELECT` of five million rows, with a cache by their key, beside 300 transactions a second | 118 | None of those failed, during this or the next two. |
+| an `UPDATE` of them all | 219 | A `count(*)` just after it was told that its epoch was older than the shards remember. |
+| a `DELETE` of them all | 195 | |
+
+As each of the three showed, the other traffic stood for about ten seconds, and every node rose to 2.0 to 2.4 GB. A profile put that in the question which keys the write had changed. To answer it, a replica opened all the rounds at once,
+and listed every key before it used the sieve. It now opens one at a time.
+
+**Not measured:** five nodes, and three batches of a `COPY` in flight.
 
 ## What went wrong
 

@@ -12,7 +12,7 @@ use tributary_epoch::{Position, Span};
 use tributary_schema::{Blob, KeyChangesRef, KeyHash, SourceId};
 use tributary_store::need_thread;
 
-use super::log::{Keyed, Logged, Member, Name, Reach, Untold};
+use super::log::{Keyed, Logged, Member, Name, Prepares, Reach, Untold};
 use super::reader::{Answer, Reader, known};
 use super::report;
 use super::status::{Stage, Status};
@@ -134,7 +134,7 @@ impl Reader {
     }
 
     /// The keys of `source` that `span` changed, even if it changed them back. They may be millions, and
-    /// every node waits for them, so nothing is netted.
+    /// every node waits for them, so nothing is netted, and one round is open at a time.
     pub(crate) fn changed_keys(
         &self,
         span: &Span,
@@ -142,20 +142,48 @@ impl Reader {
         among: &Sieve,
     ) -> Answer<Vec<KeyHash>> {
         let all = Selection::Named { hashes: Vec::new(), sources: vec![source] };
-        self.read_span(span, &all, |entries, status| {
-            let (names, mut hashes) = (names(&all), Vec::new());
-            for (hash, _) in entries.lists().flat_map(|list| list.named(&names)) {
-                hashes.push(hash);
-                if hashes.len() == PROMPT_KEYS {
-                    need_thread()?;
+        self.serve(last_of(span), |status| {
+            let (plain, prepares) = self.unlapsed(span, &all, status)?;
+            let (names, mut hashes, mut seen) = (names(&all), Vec::new(), 0);
+            let mut sift = |entries: Entries| -> Answer<()> {
+                let told = entries.lists().flat_map(|list| list.named(&names)).map(|it| it.0);
+                let untold = entries.untold().filter(|(it, _)| *it == source);
+                for hash in told.chain(untold.flat_map(|(_, keys)| keys.hashes()).copied()) {
+                    hashes.extend(among.passes(hash).then_some(hash));
+                    seen += 1;
+                    if seen == PROMPT_KEYS {
+                        need_thread()?;
+                    }
                 }
+                Ok(())
+            };
+            sift(plain)?;
+            for prepare in prepares.all().filter(|it| it.may_name(&names)) {
+                sift(Entries(vec![(self.0.record_of(prepare)?, true)]))?;
             }
-            let untold = entries.untold().filter(|(it, _)| *it == source);
-            hashes.extend(untold.flat_map(|(_, keys)| keys.hashes()));
-            let is_gone = !hashes.is_empty() && !status.catalog.sources.contains_key(&source);
-            hashes.retain(|hash| among.passes(*hash));
+            let is_gone = seen > 0 && !status.catalog.sources.contains_key(&source);
             if is_gone { Err(ReadFailure::Gone) } else { Ok(hashes) }
         })
+    }
+
+    /// The plain writes of `span`, and its prepares. It fails if a selected source lapsed there.
+    fn unlapsed(
+        &self,
+        span: &Span,
+        selection: &Selection,
+        status: &Status,
+    ) -> Answer<(Entries, Prepares)> {
+        let prepares = self.prepares(&span.prepares)?;
+        let plain = self.0.plain_records(span.after, span.through)?;
+        let entries = Vec::from_iter(plain.into_iter().map(|record| (record, false)));
+        let lapsed = prepares.unusual().flat_map(|it| &it.prepared).flat_map(|it| &it.lapsed);
+        let lapsed = lapsed.chain(entries.iter().flat_map(|(it, _)| &it.lapsed));
+        let Some(source) = lapsed.copied().find(|source| selection.reads(*source)) else {
+            return Ok((Entries(entries), prepares));
+        };
+        known(source, status)?;
+        let has_lapsed = status.sources[&source].stage == Stage::Lapsed;
+        Err(if has_lapsed { ReadFailure::Behind } else { ReadFailure::Untold })
     }
 
     /// Hands `read` the entries of `span`. It fails if a selected source lapsed there.
@@ -166,16 +194,7 @@ impl Reader {
         read: impl FnOnce(&Entries, &Status) -> Answer<T>,
     ) -> Answer<T> {
         self.serve(last_of(span), |status| {
-            let prepares = self.prepares(&span.prepares)?;
-            let plain = self.0.plain_records(span.after, span.through)?;
-            let mut entries = Vec::from_iter(plain.into_iter().map(|record| (record, false)));
-            let lapsed = prepares.unusual().flat_map(|it| &it.prepared).flat_map(|it| &it.lapsed);
-            let mut lapsed = lapsed.chain(entries.iter().flat_map(|(it, _)| &it.lapsed));
-            if let Some(source) = lapsed.find(|source| selection.reads(**source)) {
-                known(*source, status)?;
-                let has_lapsed = status.sources[source].stage == Stage::Lapsed;
-                return Err(if has_lapsed { ReadFailure::Behind } else { ReadFailure::Untold });
-            }
+            let (Entries(mut entries), prepares) = self.unlapsed(span, selection, status)?;
             // A span may join those of several epochs. A prepare follows the earlier writes to its
             // keys and later ones wait for its outcome, so the order of the log is right throughout.
             let (names, mut held) = (LazyCell::new(|| names(selection)), 0);
