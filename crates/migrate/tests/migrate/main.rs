@@ -4,3 +4,4 @@ mod disk;
 mod pins;
 mod sample;
 mod stages;
+mod wire;

@@ -95,24 +95,36 @@ fn the_records_of_raft_have_not_changed() {
     is_same::<replica::Postmark, tributary_replica::Postmark>();
 }
 
-fn pinned(name: &str) -> PathBuf {
+pub fn pinned(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/pins").join(name)
 }
 
 /// With `RECORD` set, it writes the file instead.
 #[track_caller]
-fn pin(name: &str, sampler: &Sampler, advice: &str) {
+pub fn pin(name: &str, shapes: &str, advice: &str) {
     let path = pinned(name);
-    let shapes = sampler.shapes();
     if std::env::var_os("RECORD").is_some() {
-        std::fs::write(&path, &shapes).unwrap();
+        std::fs::write(&path, shapes).unwrap();
     }
     let pinned = std::fs::read_to_string(path).unwrap();
     let only_in = |one: &str, other: &str| {
         Vec::from_iter(one.lines().filter(|line| !other.lines().any(|it| it == *line))).join("\n")
     };
-    let (was, is) = (only_in(&pinned, &shapes), only_in(&shapes, &pinned));
-    assert!(pinned == shapes, "a stored type was\n{was}\nand is now\n{is}\n{advice}");
+    let (was, is) = (only_in(&pinned, shapes), only_in(shapes, &pinned));
+    assert!(pinned == shapes, "a pinned type was\n{was}\nand is now\n{is}\n{advice}");
+}
+
+/// The first line of a `released` pin whose type has changed by more than last variants. Those that are only ever
+/// stored with their names may have gained fields that have defaults, as the fixtures of format 9 show.
+pub fn first_changed<'a>(released: &'a str, shapes: &str) -> Option<&'a str> {
+    released.lines().find(|was| {
+        let is_tagged = ["Catalog", "Delta", "Upstream", "Collation", "Unique"]
+            .iter()
+            .any(|it| was.starts_with(&format!("schema {it}:")));
+        let more = if is_tagged { ", " } else { " | " };
+        let mut rests = shapes.lines().filter_map(|is| is.strip_prefix(was));
+        !rests.any(|rest| rest.is_empty() || rest.starts_with(more))
+    })
 }
 
 macro_rules! sample {
@@ -130,7 +142,7 @@ fn the_frozen_types_are_as_they_were() {
         sequencer::Open, sequencer::Doubt, replica::LogState, replica::Record, replica::Manifest,
         replica::Leap, replica::Postmark, replica::Losses, replica::StoredCharter,
     );
-    pin("8.txt", &sampler, "Released builds wrote these, so put it back.");
+    pin("8.txt", &sampler.shapes(), "Released builds wrote these, so put it back.");
 }
 
 #[test]
@@ -152,27 +164,14 @@ fn the_working_types_are_those_of_the_current_format() {
     );
     let advice = "If this format has been released, a change needs the next: see src/lib.rs. \
         If not, run this with RECORD=1.";
-    pin(&format!("{FORMAT}.txt"), &sampler, advice);
+    pin(&format!("{FORMAT}.txt"), &sampler.shapes(), advice);
 
-    // Data of that format is read without a conversion, so a type may only have gained last variants. The two
-    // that are stored with their names, and default whatever is missing, may have gained fields. So may three
-    // that are only ever stored with names, whose new fields have defaults. The fixtures of format 9 have each.
-    let (released, shapes) =
-        (std::fs::read_to_string(pinned(&format!("{ENCODING}.txt"))), sampler.shapes());
+    // Data of that format is read without a conversion, so a type may only have gained last variants.
+    let released = std::fs::read_to_string(pinned(&format!("{ENCODING}.txt"))).unwrap();
     // The next test shows that these have the same bytes.
-    let released = released.unwrap().replace("prepare Option<Prepare>", "choice Choice");
-    for was in released.lines() {
-        let is_kept = |is: &str| {
-            let is_tagged = ["Catalog", "Delta", "Upstream", "Collation", "Unique"]
-                .iter()
-                .any(|it| is.starts_with(&format!("schema {it}:")));
-            let more = if is_tagged { ", " } else { " | " };
-            is.strip_prefix(was).is_some_and(|it| it.is_empty() || it.starts_with(more))
-        };
-        assert!(
-            shapes.lines().any(is_kept),
-            "format {ENCODING} has\n{was}\nwhich now needs a conversion"
-        );
+    let released = released.replace("prepare Option<Prepare>", "choice Choice");
+    if let Some(was) = first_changed(&released, &sampler.shapes()) {
+        panic!("format {ENCODING} has\n{was}\nwhich now needs a conversion");
     }
 }
 
