@@ -41,3 +41,35 @@ Nothing stored needs converting. `Vote` had an `Option`, and now has an enum who
 
 The first story made 92 commits where over 300 were due. Its transaction inserted a receipt under the hot row's key after it had the row. A grant waited for the last write *with that shard hash*, in any
 table, and so for the predecessor's epoch. The leader now notes writes by whole row names, and by their prefixes.
+
+Letting every outcome ride made the watchers of a large write look again 187 times. Only commits of at most 64 keys ride now.
+
+The new timing broke two stories of failovers, which stalled for 1.03 s. The cause was older: the holder of a sequence was asked with full patience just after a shard had deposed it. It now gets 30 ms.
+
+## Measured
+
+Transactions a second at 64 clients, with the ratio to PostgreSQL in the same run. Three nodes of one core, their clients on a fourth, and builds without a profile. The machine's load was 60 to 135 on 32 cores, and PostgreSQL's own rate
+varied by half. Before and after were run in turn.
+
+| | four shards, before | after | one shard, before | after |
+| --- | --- | --- | --- | --- |
+| TPC-B | 422 (0.21), 580 (0.22) | 866 (0.40), 1,012 (0.34) | 1,593 (0.52) | 1,090 (0.51) |
+| `pgbench -N` | 1,812 (0.35), 2,644 (0.51) | 1,776 (0.35), 3,697 (0.53) | 2,659 (0.44) | 2,037 (0.42) |
+| a hot counter | 218 (0.33), 184 (0.22) | 403 (0.52), 720 (0.65) | 585 (0.46) | 590 (0.79) |
+| syncs for each of TPC-B | 5.5, 3.2 | 1.4, 2.0 | 1.0 | 1.8 |
+
+One shard forms no lines, and was not expected to change. Other runs of the old build there gave 0.38 and 0.42 for `-N`, 0.63 and 0.51 for TPC-B, and 0.70 and 1.06 for the counter.
+
+A lone TPC-B across shards took 19.9 syncs and 3.7 epochs. With riding outcomes it took 10.7 and 1.8. The sequencer has since held a lone commit's first votes for up to 3 ms, for the others to join them. In the simulator that makes 1.26 epochs.
+
+**An earlier build did better at TPC-B on four shards:** 2,249 alone, then 1,572 (0.43) and 1,479 (0.45), at 0.7 syncs each. It lacked the held votes, the notes by row name, and skipping the search for deadlocks while a queue moves.
+It also lacked other people's changes of the same hour. The two were not run in turn, so it may be the machine, or a loss.
+
+The aims were half of PostgreSQL's rate for TPC-B and `-N`, its whole rate for the counter, and about 2,000 for TPC-B on four shards. Only TPC-B on one shard holds, as it did before.
+
+## Next
+
+1. On a quiet machine, run TPC-B on four shards with and without each of those three changes.
+2. The profile of `-N` is flat. The leader's core is full, 45% of it in the kernel and 23% in `sendto`. So send fewer messages: let a release ride with the commit, and take the weak table lock with the first row's.
+3. Give each granted row an epoch of its own, so that a grant need not wait for the newest of them.
+4. Measure `huddle` again. It made 1.24 times PostgreSQL's pages before this, and the aim is twice.

@@ -48,6 +48,8 @@ They were later run to their ends, once each, on three nodes of one core with th
 As each of the three showed, the other traffic stood for about ten seconds, and every node rose to 2.0 to 2.4 GB. A profile put that in the question which keys the write had changed. To answer it, a replica opened all the rounds at once,
 and listed every key before it used the sieve. It now opens one at a time.
 
+The `INSERT` was then run once more, with a build of the test profile. The other traffic fell 3.4 s behind when it showed, and took 25 s to catch up. The nodes peaked at 0.47, 1.19 and 1.26 GB. The `UPDATE` and the `DELETE` were not repeated.
+
 **Not measured:** five nodes, and three batches of a `COPY` in flight.
 
 ## What went wrong
@@ -57,6 +59,8 @@ and listed every key before it used the sieve. It now opens one at a time.
 
 ## What is left
 
+- A node's step still waits while a replica decodes every round for its keys. A round's outline could keep a filter of them.
+- What takes two of three nodes past 1 GB was not looked into, so it is not shown that memory is independent of the write's size.
 - The first attempt's work is thrown away: up to 250,000 rows.
 - A ranking, or a pull of a whole key, decodes every round that it passes.
 - A writer of a row that is already prepared waits for the whole write, and may time out with `40001`.
