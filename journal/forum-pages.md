@@ -43,3 +43,33 @@ Only the last was built. It is used where the bound is another row's value of th
 - `node/tests/fuzz/forums.rs` compares 26 caches with PostgreSQL under random writes. It and the windows' tests also passed against PostgreSQL 18.
   PostgreSQL 13 differed in a `RANGE` of infinite floats, and has no `lead` with a default of another type. In front of a PostgreSQL those are relayed. 14, 16 and 17 were not run.
 - `a_changed_row_costs_the_same_in_any_amount_of_state` holds a cut window and both kinds of recursion to the same cost among 100 and 10,000 rows.
+
+## What it gained
+
+29 of the thirty queries are cached on own tables, with [collations](collations.md), and none differed from PostgreSQL. Full-text search is the one left.
+
+Each figure below is from one run, with three nodes, PostgreSQL 15 and a Python client on three cores of **a machine that was three times oversubscribed.** Times are medians in ms.
+The build is a release one of `2b7a3200`, with no profile. A read just after a write took at least 0.4 ms for any query.
+
+| own tables | PostgreSQL | miss | hit | read after a write |
+| --- | --- | --- | --- | --- |
+| a tree's first 200, of 300 comments; of 3,000 | 2.2; 6.9 | 4.9; **48** | 0.12; 0.31 | 0.62; 0.70 |
+| 10 ancestors; 100 | 1.2; 5.3 | 1.3; 2.3 | 0.05; 0.06 | 0.54; 0.55 |
+| the top three replies, among 300; 3,000 | 0.8; 3.7 | 2.8; **16** | 0.14; 0.12 | 0.70; 0.71 |
+| a rank among a million users, by `count(*)`; by `rank()` | 26; 2,047 | 1.0; 1.4 | 0.03; 0.07 | 0.43; 0.44 |
+
+- **A write costs the same at ten times the size, but a miss costs three to seven times what PostgreSQL takes** for a tree or a window. That was not profiled. A busy circuit was charged 0.9 MB for 300 comments.
+  Its levels have since stopped keeping a second copy of their rows, which was not measured.
+- **Ranks of 3,000 users beside a steady writer** took 0.7 to 1.4 ms at the median of each of eight passes, and 2.7 to 6.1 ms at p99. The ladder took 18 s to build.
+  With it, the cluster took 2,100 and 1,600 changes of a score a second, at 630 and 730 µs each, against 2,400 and 2,700 at 610 and 650 µs without.
+- **A rank took 340 to 520 bytes as a page, but 4 kB as a circuit,** which a quiet node preferred. It is now always a page. That is shown only in the simulator.
+- **In front of an `en-US` PostgreSQL,** with a development build, hits took 0.03 to 0.16 ms for ancestors, top replies and a tag cloud of 50 and of 500. A million users were not tried there.
+- **A node was killed** during writes and reads that were compared with PostgreSQL's: 34 pairs on own tables and 554 in front of one, with no error or difference.
+
+## Next
+
+1. **In front of an `en_US` database, a tree that is sorted by `path || ARRAY[…]` is still relayed, or kept as a reply.** `follow/src/exact.rs` takes any array function to give text.
+   [The patch](number-paths.patch) is two lines and two test cases. It compiles, but has not been run.
+2. Profile the miss of a large tree. It looks up a key for each comment, leaves included, where one read of the thread would do.
+3. A ladder for floats and `numeric`s, and `dense_rank()` of one row. Those still hold the partition.
+4. `rank() <= n` in a named partition could read a window too, as `row_number()` does.
