@@ -39,7 +39,7 @@ Only the last was built. It is used where the bound is another row's value of th
 
 ## How it is checked
 
-- 46 more queries in `view/src/dataflow/tests/queries.sql` run as circuits, programs and pages against the executor, after each random write. The rows often form cycles, and the integers lie at the rungs' edges.
+- 46 more queries in `view/src/circuit/dataflow/tests/queries.sql` run as circuits, programs and pages against the executor, after each random write. The rows often form cycles, and the integers lie at the rungs' edges.
 - `node/tests/fuzz/forums.rs` compares 26 caches with PostgreSQL under random writes. It and the windows' tests also passed against PostgreSQL 18.
   PostgreSQL 13 differed in a `RANGE` of infinite floats, and has no `lead` with a default of another type. In front of a PostgreSQL those are relayed. 14, 16 and 17 were not run.
 - `a_changed_row_costs_the_same_in_any_amount_of_state` holds a cut window and both kinds of recursion to the same cost among 100 and 10,000 rows.
