@@ -11,7 +11,7 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 - [Why time is a sequence of epochs](epochs.md), and [who waits](who-waits.md) for a write to be visible
 - [The relay tree](relay-tree.md), [joining and healing](membership.md), [splitting a shard](splits.md), and [having few](few-shards.md)
 - [A sequence has one holder](sequences.md)
-- [Coming back with an old or empty disk](recovery.md), [even beside a dead node](pledges.md), [after a crash of only the process](vouchers.md), [moving a replica as files](parcels.md), and [what a node does with its directory](data-directory.md)
+- [Coming back with an old or empty disk](recovery.md), [even beside a dead node](pledges.md), [after a crash of only the process](vouchers.md), [moving a replica as files](parcels.md), [in several strands](strands.md), and [what a node does with its directory](data-directory.md)
 - [Running the runbook, and the history check's recoveries](runbook-runs.md)
 - [Changing what is stored](formats.md), and [directories that other builds wrote](fixtures.md)
 - [Upgrading without stopping](rolling-upgrades.md)

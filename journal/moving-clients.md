@@ -101,9 +101,19 @@ The history check's "watcher" that lost its connection on forty servers holds no
 **A returning node is unready until it has its mirrors,** with no client of its own. The simulator now shows that with an empty disk too, and for the node that makes the plan.
 *A wrong guess:* that test first failed, and we blamed that node's lack of a plan. In fact no client was reading anywhere, so its stand-in had rightly dropped all mirrors. A node's results are not warmed.
 
+### On forty servers again
+
+The nodes that were held back, and those that lost half their time, now mostly ended all their connections. But the clients of the worst still waited for 20 to 47 s, and **the aim was missed.** Their machines had lost half their time to other tenants,
+generator and tunnel included. Only a run with the clients on machines of their own can judge this. One held node whose machine was in better shape had a p99 of 146 ms once empty, where healthy machines had 20 to 50.
+
+**Many generators died before their first request.** Each also connects straight to other nodes, to see how soon writes show, and a slow one ended that connection after its first `Parse`. A pool would likewise have failed to connect.
+So a connection is now spared in its first five seconds, and after a request that ran no statement. *A wrong guess:* that thousands of logins had made healthy nodes call themselves overloaded. The logs that we read had no spell on the generators' own nodes at that time.
+
+A node that stops now ends its connections in the same way, so that a client can tell that its last statement did not run.
+
 ## What is left
 
-- The changes above have not been run on forty servers.
+- Machines that lose only 20 to 40% of their time empty themselves too, and fill again, over and over. Whether their clients gain by that is not known.
 - In front of a PostgreSQL a node fails `/readyz`, but ends no connection, since that needs to know that the session holds nothing there.
 - A node whose clients have a backlog stays overloaded until that is worked off, and so moves more than it must.
 - Clients come back only as their pools renew connections.

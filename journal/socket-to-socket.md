@@ -86,3 +86,4 @@ The profile has no peak over 0.4%. The largest are first touches of a connection
 1. Box the session apart from the future, and put the 500 bytes that a hit reads at its head. That would fetch 20 lines and not 50, for perhaps 0.5 µs.
 2. A hit reads the clock three times: for its bound, for `pg_stat_activity` and for its worker's turn. Two could go, for 0.06 µs.
 3. Simple and unnamed queries take a shared lock and a shared count for each request, which one thread does not show. Measure them on eight.
+   On three threads at 40,000 to 52,000 a second, neither was among the twelve largest functions outside the kernel, of which the last had 0.5%. The first two steps have not been taken.
