@@ -85,10 +85,41 @@ Five nodes of one core at scale 0.005, with eight requests in flight on each con
 **So five nodes whose mirrors do not fit still lose 20 to 40%.** They call a third less, for a third of the bytes, and no gain in CPU shows. *Wrong guess:* that the calls were the cost.
 A profile at 24 MiB was flat, with RocksDB's blocks and the page cache among its first entries. Three fifths of a feed's authors are on the node's own replicas, whose cache is what mirrors and excerpts leave.
 
+## Where that loss is
+
+**It is not the price of remote keys: three nodes, which each have everything, lose as much.** Scale 0.004 at 12,000 requests a second, with no polling, on crowded cores. Each figure is one run.
+
+| nodes | storage cache | µs for a read | RocksDB's share of the samples, % |
+| --- | --- | --- | --- |
+| three | 320 MiB | 94 | 1 |
+| | 32 MiB | 128 | 16 |
+| five | 320 MiB | 190 | 1 |
+| | 32 MiB | 203 | 8 |
+
+At 25,000 a second, five nodes with 32 MiB served only 15,300. A cache too small for the mirrors is also about a twentieth of the tables. We take it that RocksDB's quarter then lacks room for the [charts](disk-reads.md), so that a cold key goes through its iterators.
+That was not tested by giving it more. Nothing was changed for it, so **the loss stands.**
+
+**A mirror's blocks are not worth another layout.** A model of them at scale 0.1, in batches of 50 keys, gave these ns for a key. Each is the best of five.
+
+| | counts | names | the index by author | 300 hot keys, of any |
+| --- | --- | --- | --- | --- |
+| as they are | 79 | 84 | 108 | 33 to 38 |
+| fetch the directory, and then only the record's chunks | 86 | 81 | 71 | 36 to 44 |
+| the same, with a checksum for each record | 66 | 64 | 64 | 34 to 37 |
+| as they are, with no checks | 54 | 61 | 65 | 18 to 30 |
+
+At nine lookups a read, the best of those saves 0.3 µs in 48. *Reasoned:* nor would much memory go. Of the 730 MB, 300 are titles, and all pointers, checksums and directories are about an eighth.
+The 3 to 5% of reads that fetch are mostly first keys from the tail of the skew, and a node that kept the hottest fifth of all pages of comments would still fetch for nearly 3% of their reads.
+
+**A bug.** Eviction looked at only half of a small table of excerpts at a time, so a burst of fetches could leave a node over its budget: 49,400 bytes of 46,080 in the simulator. It now goes on while that is so.
+
+## Built, and not kept
+
+- [Calls to a pod by way of a line](pod-lines.patch). Sixty fills made 178 calls one after another, and 163 together, so its test fails and no gain was shown. The fills may have been passed to other nodes, or paced. Try it on the rig at 16 MiB with a long round trip.
+- [Seeding before traffic from seven nodes on](early-mirrors.patch), and not from about thirty. It worked, but a test of four nodes with one replica then counted one more miss. That was not looked into.
+
 ## Next
 
-1. The plan gives whole mirrors up to nine tenths of the memory, by their lookups alone. At 16 MiB that left excerpts 0.7 MB. It should weigh a mirror against the calls that the same bytes would save as excerpts, and against the store's cache.
-2. Send calls to a pod by way of its line.
-3. Keep a node's own keys in use as excerpts too, projected, where the store's cache misses. That is what five nodes lack.
-4. Seed before traffic wherever most keys are on other nodes, and on cache nodes.
-5. Not measured: what saving the past adds to hearing a write, and hearing 600,000 writes a second.
+1. Weigh a mirror against the store's charts and cache. The plan gives whole mirrors up to nine tenths of the memory, by their lookups alone. First try RocksDB's share at a half, with 32 MiB.
+2. The two patches above, and seeding on cache nodes.
+3. Not measured: what saving the past adds to hearing a write, and hearing 600,000 writes a second.

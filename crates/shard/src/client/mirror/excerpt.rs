@@ -21,7 +21,7 @@ const MOST_UNREAD_CHANGES: u8 = 16;
 /// Reads are a few epochs behind, unless something holds the floor down.
 const MOST_VERSIONS: usize = 8;
 /// An excerpt that is much used outlasts so many rounds of eviction.
-const MOST_USES: u8 = 3;
+pub const MOST_USES: u8 = 3;
 
 /// Keeps one key that was fetched from another node here and current, so that it can be read while its shard cannot.
 ///

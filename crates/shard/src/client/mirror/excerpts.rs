@@ -26,7 +26,7 @@ use tributary_epoch::{Cluster, Epoch, Frame};
 use tributary_host::Bug;
 use tributary_schema::{Definition, KeyHash, SourceId, Window};
 
-use super::excerpt::{Excerpt, Hearing, Taken};
+use super::excerpt::{Excerpt, Hearing, MOST_USES, Taken};
 use super::stretch::Stretch;
 use super::{MOST_ROLLED, Mirrors};
 use crate::client::Fetcher;
@@ -49,6 +49,9 @@ const MOST_MISSED: usize = 16;
 const CALM: Duration = Duration::from_millis(250);
 /// Eviction looks at so many places of one stripe before it goes on to the next.
 const EVICTION_STEP: usize = 8;
+const GENTLE_STEPS: usize = 2 * STRIPES;
+/// A step looks at a quarter of a small stripe, so these outlast every use of each of its keys.
+const MOST_STEPS: usize = 4 * (MOST_USES as usize + 1) * STRIPES;
 
 #[derive(Default)]
 struct Stripe {
@@ -396,9 +399,11 @@ impl Excerpts {
         }
     }
 
-    /// Evicts towards so many bytes. It looks at only a few keys of each stripe.
-    pub fn fit(&self, most: usize) {
-        for _ in (0..2 * STRIPES).take_while(|_| self.bytes() > most) {
+    /// Evicts towards the bytes that are `wanted`, and looks at only a few keys of each stripe for that. It tries
+    /// harder while they take more than the `most` that the node has for them.
+    pub fn fit(&self, wanted: usize, most: usize) {
+        let aim = |step| if step < GENTLE_STEPS { wanted.min(most) } else { most };
+        for _ in (0..MOST_STEPS).take_while(|step| self.bytes() > aim(*step)) {
             let mut stripe = self.stripes[self.steps.fetch_add(1, Relaxed) % STRIPES].lock();
             let places = EVICTION_STEP.min(stripe.table.num_buckets().div_ceil(4));
             let freed: usize = (0..places).map(|_| stripe.evict()).sum();

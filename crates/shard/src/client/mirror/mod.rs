@@ -227,7 +227,7 @@ impl Mirrors {
         let (memory, mirrors) = (self.config.memory, self.bytes.load(Relaxed));
         let left = memory.saturating_sub(mirrors + memory / SPARE_SHARE);
         let share = if self.service.replica_count() > 0 { left / 2 } else { left };
-        self.excerpts.fit(share.max(memory / SURE_SHARE));
+        self.excerpts.fit(share.max(memory / SURE_SHARE), memory.saturating_sub(mirrors));
         let bytes = mirrors + self.excerpts.bytes();
         self.store.lend_cache(bytes);
         self.meters.bytes.set(bytes as f64);
