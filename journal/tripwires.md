@@ -101,9 +101,15 @@ The first run after lacked the patient flush, and had the limit of a tenth. The 
 | relaying over PgBouncer's rate: TPC-B, reads by one client, by eight | 69%, 81%, 84% | 91%, 65%, 88% |
 
 Nothing was changed in how a statement is relayed, so the last line shows the noise. The tripwire was also tried by hand on PostgreSQL 13.23 and 18.6.
+The history check kept every promise for 60 s of mixed faults, with automatic caches on.
+
+**A hit among 400 clients** cost PostgreSQL 11 or 15 µs in two runs, and 426 to 537 in six. Second by second, it used 6 to 27 ms until the last two seconds, and then about 500 and 1,400.
+That fits `pgbench`'s clients hanging up during its last 1.3 s, and so being measured when the run has one more line of progress. It probably explains [the earlier spread](balance.md#smaller-changes) too.
 
 ## What is left
 
+- **Warming can start again and again.** In one run Gitea was served for a moment in two later passes, and each time went back to warming. Probably 50 fills count as growth of its few results.
+  Count the native caches in that base, and tip the scales before serving, so that the first hits do not wait. Then compare the limits of a tenth and a twenty-fifth in turn, which was not done.
 - **An app of cheap reads in transactions** is only relayed, and the hop alone misses the aims on these cores. Through PgBouncer, SQLAlchemy's pages waited 1.78 times as long as straight, and cost PostgreSQL 24% more.
 - **Relaying takes a node 45 µs among eight clients, and 75 with one,** where PgBouncer takes 28 and 45. The relay's own code is a fifth of that, and no function has 1.5%. It is cold code, and `scripts/train` does not run it.
 - **Redmine is held eight times a page,** for tables without keys. A hold takes 1.4 ms with the log in memory and over 2 on a busy disk, mostly for another writer's flush. Nothing says whether a commit that shows was asynchronous, so that wait stays.
