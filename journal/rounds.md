@@ -123,6 +123,13 @@ Three nodes have one shard, and each has all of it. Five have five shards and th
 With the first alone 250,000 rows had 6 bad seconds, and with both 1. **Those two runs prove little:** compilers took half of the cores, so the check chose a fifth of its usual rate.
 A third, at the usual 20,700 a second, was overloaded before the write showed.
 
+On a calmer machine (a load of 60 to 70), with both: **3, 2 and 2 bad seconds, so that form still fails.** The check chose 12,400, 18,300 and 9,800 requests a second, and the statement took 25 to 30 s. 50,000 rows had none, at 20,500.
+These runs used a program with the two factors set by a switch, to what the code now gives three replicas.
+
+Reads' p99 is still a second when the write shows, which is the fills' patience. So the mirror probably still takes longer than that; it was not timed again.
+Next: time it; hold back compaction while a mirror is in slices, since it took up to two of the five cores in those seconds; then have the mirror prepare its blocks before the commit.
+The check should also run until the write has shown and its outcomes are stored. Its 44 s can end sooner.
+
 ## What is left
 
 - Once, an `UPDATE` of 250,000 rows failed with "a node is overloaded" while it was still reading. The nodes had just been restarted in the middle of another's outcomes. One refused read ends a statement, however long it has run.
