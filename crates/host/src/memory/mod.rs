@@ -59,7 +59,7 @@ struct State {
     stalls: Stalls,
     starved: BTreeMap<Address, (Shortage, Stalls)>,
     byte_time: Duration,
-    narrow: BTreeMap<(Address, Address), Duration>,
+    narrow: BTreeMap<(Address, Address), wire::Narrow>,
     conditions: Conditions,
     link_conditions: BTreeMap<(Address, Address), Conditions>,
     cut: BTreeSet<(Address, Address)>,
@@ -197,8 +197,13 @@ impl Network {
     }
 
     /// Each connection in that direction takes this long over a byte, and a message waits for those before it.
+    /// With zero it is wide again, and what was waiting arrives.
     pub fn narrow_link(&self, from: &Address, to: &Address, byte_time: Duration) {
-        self.0.lock().narrow.insert((from.clone(), to.clone()), byte_time);
+        let (narrow, ends) = (&mut self.0.lock().narrow, (from.clone(), to.clone()));
+        match byte_time.is_zero() {
+            true => narrow.remove(&ends).into_iter().for_each(wire::Narrow::widen),
+            false => narrow.entry(ends).or_default().byte_time = byte_time,
+        }
     }
 
     /// Applies to the tasks of every node, but for the [punctual](Host::spawn_punctual) ones.

@@ -4,7 +4,8 @@
 //! or when it next sends after a cut has healed.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::BytesMut;
 use parking_lot::Mutex;
@@ -43,6 +44,14 @@ impl Inbox {
         }
     }
 
+    /// All that is on its way arrives now, in the same order.
+    fn hasten(&self) {
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        let frames = std::mem::take(&mut state.frames).into_iter();
+        state.frames = frames.map(|((at, order), packet)| ((at.min(now), order), packet)).collect();
+        self.changed.notify_one();
+    }
+
     async fn next(&self) -> Option<Packet> {
         loop {
             let arrival = match self.state.lock().frames.first_entry() {
@@ -56,6 +65,27 @@ impl Inbox {
                 None => self.changed.notified().await,
             }
         }
+    }
+}
+
+/// A link that is slow for its bytes.
+#[derive(Default)]
+pub(super) struct Narrow {
+    pub byte_time: Duration,
+    /// The far ends of its connections.
+    inboxes: Vec<Weak<Inbox>>,
+}
+
+impl Narrow {
+    fn carry_to(&mut self, inbox: &Arc<Inbox>) {
+        if !self.inboxes.iter().any(|it| it.as_ptr() == Arc::as_ptr(inbox)) {
+            self.inboxes.push(Arc::downgrade(inbox));
+        }
+    }
+
+    /// What had queued goes at the new speed too.
+    pub fn widen(self) {
+        self.inboxes.iter().filter_map(Weak::upgrade).for_each(|inbox| inbox.hasten());
     }
 }
 
@@ -131,9 +161,13 @@ impl End {
                     1 + u8::from(twice && !matches!(packet.kind, Kind::Request | Kind::Onward))
                 };
                 let passage = self.network.0.lock().byte_time * packet.body.len() as u32;
-                let byte_time = self.network.0.lock().narrow.get(&ends).copied();
-                busy_until = busy_until.max(Instant::now())
-                    + byte_time.unwrap_or_default() * packet.body.len() as u32;
+                busy_until = match self.network.0.lock().narrow.get_mut(&ends) {
+                    Some(narrow) => {
+                        narrow.carry_to(&remote);
+                        busy_until.max(Instant::now()) + narrow.byte_time * packet.body.len() as u32
+                    }
+                    None => Instant::now(),
+                };
                 for _ in 0..copies {
                     let delay =
                         conditions.delay + conditions.jitter.mul_f64(self.network.fraction());
