@@ -202,3 +202,8 @@ Another than their authors read these against their diffs.
 | two in `slices.rs` | One allows more evictions before its reads, and demands the same answers. The other now demands the budget at once, for a smaller row. |
 | the other tests that followed the deletion of cells | As strict. |
 | `automatic_caches_rest_while_they_lose_…` | It writes more for each read, and asserts the same. |
+
+## A link that was widened kept its backlog
+
+`narrows::a_node_leads_again_once_its_link_is_wide` began to fail. The simulated network timed each message as it was sent, so what had queued on a narrow link went on arriving at 5,000 bytes a second after it was widened.
+That took 57 of the test's 60 s, and the node led again just after. Widening now delivers what was waiting. The test is unchanged.

@@ -91,3 +91,6 @@ A model of that check, with 2,000 seeds at a loss of 10%, says how often others'
 
 **Nothing was changed.** The check allows twelve slow writes, and one stall of 100 ms makes eight. So only a judge that acts on the first stall passes reliably, and each false verdict moves leaders and sends a node's reads to the voters for 5 s.
 Once the node is found, which takes a second or two, it costs the others nothing. What would close the gap is a small cluster that has words, so that doing without a lease is cheap.
+
+The check itself, at `b11627b0` on a machine with a load of about 70, gave writes a p99 of **73**, 19 and 18 ms at a loss of 10%. With no loss it gave 38, 65 and 16, so the machine was too busy to judge by. Changed keys had 3.3 to 6.0.
+Beside two busy loops, the other nodes' reads had a p99 of 0.6 to 0.8 ms, and their writes a p50 of 5 to 6, as without them.

@@ -27,7 +27,7 @@ On a calmer network (`--jitter 1 --stalls 0.02`, a call of 4.0 ms) it went from 
 
 ## What was built
 
-- **Promises no longer end at 50 ms.** They stay at their longest. A node's wish stops there too: it could grow to 200 ms, and falls by only 4 ms a second, which would have kept promises long for 40 s after a bad spell.
+- **Promises no longer end at 50 ms.** They stay at their longest, which [later became 100](a-thousand-again.md). A node's wish stops there too: it could grow to 200 ms, and falls by only 4 ms a second, which would have kept promises long for 40 s after a bad spell.
 - **Up to 64 nodes are all children of the root.** A cluster of over 16 is still *large*: it has words, a control thread and the same closing.
 - **Relays come back while frames are bulky** (`epoch/src/relay/bulk.rs`). The root counts the compressed bytes that it would send to all. Over 64 MiB a second, its pulse tells the nodes to take their places under relays. They return after 5 s under half of that.
   At 33 bytes for a write, forty servers have relays from about 52,000 writes a second, and during a load. A fixed limit of nodes could not do: 64 nodes at their share of the target would take 200 MB a second.
