@@ -201,9 +201,11 @@ Another than their authors read these against their diffs.
 | `lists_that_cannot_be_split_…` in `herds.rs` | **Less strict.** It now warms the shared key first. A cold herd of different lists may each read it, which is a known issue, and breaks B11. |
 | two in `slices.rs` | One allows more evictions before its reads, and demands the same answers. The other now demands the budget at once, for a smaller row. |
 | the other tests that followed the deletion of cells | As strict. |
-| `automatic_caches_rest_while_they_lose_…` | It writes more for each read, and asserts the same. |
+| `automatic_caches_rest_while_they_lose_…` | It times its query warm, and makes costlier writes for each read. It asserts the same. |
+| `pins.rs` | Three more types may gain last fields. They are stored only inside the two that have names, so that is safe. |
 
 ## A link that was widened kept its backlog
 
 `narrows::a_node_leads_again_once_its_link_is_wide` began to fail. The simulated network timed each message as it was sent, so what had queued on a narrow link went on arriving at 5,000 bytes a second after it was widened.
 That took 57 of the test's 60 s, and the node led again just after. Widening now delivers what was waiting. The test is unchanged.
+Another than its author read this, and agrees. Packets in flight also skip their delay then, which is a little kinder than a real link.

@@ -1212,6 +1212,9 @@ Each node can have its own offset and jumps of the clock, but **not its own rate
 | `e17cd425` | The 315 scripts of earlier bugs that take under 25 s. About 80 longer ones were not run. | 309 passed, five showed known issues, and t6 could not set itself up. |
 | `b11627b0` | Pages on 3 nodes, and 18 nodes. 514 random caches of windows, ranks, recursions and rankings, against PostgreSQL. | Kept. All 27,944 reads agreed. |
 | `1fac34e8`, `d484d52d` | 3 with lines of prepares, 1 with pages, 1 in front of a PostgreSQL. `kill_among_large_writes`, five times. | Kept. Writes resumed in 0.26 to 0.35 s. |
+| `1fac34e8` | 123 of the scripts, and 71 on following and transactions, some in both. 1,033 random caches. | All 52,752 reads agreed. ke23 showed, and t6 still could not set itself up. gr8 showed with six scripts on four cores, and not alone. |
+| `88f6aec4`, with assertions, beside CI | 3, 4, 5, 17 and 18 nodes. 3 in front of a PostgreSQL. 204 random caches, and 3,000 statements on unique formulas. | kept |
+| `88f6aec4`, a release build, on three cores | 8 nodes. 5 in front of a PostgreSQL. | Nothing was lost or wrong. On eight, one uncached join got `57014`, as before. |
 | unique formulas, before they were merged | 4,500 random writes and migrations against PostgreSQL, and nine racing writers | No duplicate, and no stale claim. |
 
 **"Did not recover in time" was starvation.** On one core, the same five nodes fail that check before any fault: they ran for 38 s, and waited 1,275 s for the core. The check wants 200 rows updated through each node
@@ -1219,7 +1222,15 @@ in 2 s. On five cores those clusters recover in 3 to 11 s. The two earlier runs'
 
 | defect | found by | fixed by |
 | --- | --- | --- |
-| A replica that restarted while it took a snapshot in strands could install only the first strand. | reading | each strand's length in the last chunk |
+| A replica that restarted while it took a snapshot in strands could install only the first strand. | reading | `537de3fb` |
 | Every node panicked from the 16th rebuild of the sequencer, whose epoch no longer fitted a stamp. | reading | `c501d5ca` |
 | The tests of 17 nodes had lost their relays when trees became flat. | reading | `827c8e6a` |
 | `ON CONFLICT` goes by one unique index, where PostgreSQL goes by all that fit. | random statements | `71121123` |
+
+**Next.**
+
+1. Run 30 nodes or more. Among 18 a node is barred from its lease for only 120 ms, so `be6a6c5b` was read, and hardly run.
+2. Run the longer scripts on a quiet machine, and mend t6's set-up.
+3. `catches_an_old_announcement` had as few as 10 violations. Make the state that it needs, as was done for [the others](luck.md).
+4. `a_flooded_table_is_detached_…` needs a writer that rests 60 ms to outrun the follower. Measure by how much it does on an idle machine.
+5. Nothing here checked the sorting of `en_US` text, a rolling upgrade, or clocks that run at different rates. The first two were read.
