@@ -38,6 +38,10 @@ pub async fn write(url: String, first: i64, record: watch::Sender<Record>) {
                 Some(&SqlState::T_R_SERIALIZATION_FAILURE) => {
                     record.send_modify(|record| _ = record.refused.insert(id));
                 }
+                Some(&SqlState::ADMIN_SHUTDOWN) => {
+                    record.send_modify(|record| _ = record.refused.insert(id));
+                    break;
+                }
                 Some(_) => panic!("{error:?}"),
             }
         }

@@ -93,7 +93,10 @@ async fn nodes_can_go_back_until_the_version_is_raised_and_no_write_is_lost() {
         (0..3).all(|node| format(&cluster, node) == json!(NEW))
     });
     await_more_writes(&mut record).await;
-    writers.iter().for_each(|writer| writer.abort());
+    for writer in writers {
+        writer.abort();
+        assert!(writer.await.unwrap_err().is_cancelled());
+    }
     let acknowledged = record.borrow().acknowledged.clone();
     let rows = cluster.connect(1).await.query("SELECT id FROM t", &[]).await.unwrap();
     let stored = BTreeSet::from_iter(rows.iter().map(|row| row.get::<_, i64>(0)));
