@@ -209,3 +209,7 @@ Another than their authors read these against their diffs.
 `narrows::a_node_leads_again_once_its_link_is_wide` began to fail. The simulated network timed each message as it was sent, so what had queued on a narrow link went on arriving at 5,000 bytes a second after it was widened.
 That took 57 of the test's 60 s, and the node led again just after. Widening now delivers what was waiting. The test is unchanged.
 Another than its author read this, and agrees. Packets in flight also skip their delay then, which is a little kinder than a real link.
+
+## A write that meets a node's stop
+
+The writers of `process/restart.rs` failed on any code that they did not know, and a node that stops now says `57P01` where it said nothing. They count such a write as refused, so it must not be in the table. Before, it could have had either outcome.

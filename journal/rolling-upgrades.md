@@ -29,7 +29,7 @@ Two development builds: this one, and [a patch](next-version.patch) that speaks 
 | 3 | 14 s | 18,644 | 0 | 0.09 s | 25 |
 | 5 | 19 s | 21,098 | 0 | 0.07 s | 21 |
 
-None of those last writes had run, but a client could not know that, since the node closed its connections without a word.
+None of those last writes had run, but a client could not know that, since the node closed its connections without a word. It now says `57P01`.
 
 **Under faults.** The history check ran for 130 s, each restart chose either build, and the version was raised after a minute or so, amid the faults.
 
@@ -38,6 +38,8 @@ None of those last writes had run, but a client could not know that, since the n
 | kills, 3 nodes | Nothing lost or wrong. Eight statements outlived their timeouts by up to 4.5 s, a minute after the raise, at a load of 130 on 32 cores. |
 | all kinds, 5 nodes | Nothing lost or wrong, until the machine's disk filled and ended the run. Writes once took 2.95 s to resume after a stutter, before any node had the new build. |
 | storm, 3 nodes | Every promise was kept. |
+
+*Found by reading:* a label that had outlived its store and log would have raised the next cluster that its node joined. Such a directory now counts as new.
 
 ## What is left
 
