@@ -149,3 +149,22 @@ No profile was taken.
 Its generator's two cores, or its 2,048 connections, are probably the limit. That was not checked. Give it more of both next time, which should also spread the fixed cost of hearing writes further.
 
 Not measured here: Zipf 0.8, data on disk, twelve nodes, the other apps, the rivals and the floor.
+
+## After cells went
+
+**The number is 1.23 times `8c35c5ac`, where it was 1.44, and the ranges overlap.** The warm-up's peak is 1.48 times, and a read takes 22% less CPU, where it took 27% less. No answer was wrong or stale.
+Each build had a fresh profile, and they took turns on one machine. The command was `tributary bench` with no flags, so the method differs from the last section's.
+
+| build | reads/s/core | peak of the warm-up | µs for a read | hits, % | read p99, ms | ack p99 | visible p99 | peak, MiB | waited for the host, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `8c35c5ac` | 31,513 | 243,243 | 26.4 | 83.4 | 4.39 | 24.1 | 23.3 | 1,885 | 0.30 |
+| `6b8d51fa` | 7,968 | 292,406 | 57.5 | 86.6 | 1.58 | 15.1 | 15.8 | 1,723 | 27.46 |
+| `8c35c5ac` | 25,645 | 175,485 | 32.8 | 83.6 | 4.33 | 24.1 | 24.8 | 1,823 | 1.20 |
+| `6b8d51fa` | 31,813 | 312,238 | 23.1 | 87.3 | 3.08 | 16.4 | 17.1 | 1,704 | 0.32 |
+| `8c35c5ac` | 25,767 | 211,090 | 30.7 | 83.5 | 3.48 | 22.2 | 22.0 | 1,782 | 6.06 |
+| `6b8d51fa` | 35,248 | 325,474 | 24.0 | 87.4 | 4.77 | 18.7 | 18.8 | 1,726 | 0.24 |
+
+The worst run waited longest for its host, which is a likely cause and not a proven one.
+
+**A regression is not ruled out.** [Deleting cells](deleting-cells.md) was slower in all five of its own pairs, on a crowded machine, and the profile is now also trained on transactions and on following.
+Next, time `e17cd425` against this build, without profiles and then with.
