@@ -74,8 +74,6 @@ pub enum Event {
         hits: u64,
         misses: u64,
     },
-    /// The time was up, but too little had been done, so the run went on.
-    Overtime,
     /// Writes have long ended, so later reads must show all of them.
     Quiet {
         at: Micros,
@@ -340,11 +338,6 @@ impl Recorder {
 
     pub fn stuck(&self, waiting_for: String) {
         self.record(Event::Stuck { at: self.now(), waiting_for });
-    }
-
-    /// Clients wait for this before they can record more.
-    pub fn so_far<T>(&self, look: impl FnOnce(&[Event]) -> T) -> T {
-        look(&self.events.lock())
     }
 
     pub fn take(&self) -> Vec<Event> {

@@ -27,7 +27,7 @@ pub struct Options {
     /// What to do to the cluster
     #[arg(long, value_enum, default_value = "mixed")]
     pub fault: Kind,
-    /// How long to go on beginning faults; there is always at least one, and up to 30 s more if too little was done
+    /// How long to go on beginning faults; there is always at least one
     #[arg(long, default_value_t = 60)]
     pub seconds: u64,
     /// Chooses the faults, their aim and the clients' statements, though not their timing

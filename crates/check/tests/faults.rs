@@ -104,10 +104,6 @@ fn check(arguments: &str, bug: Option<&str>, verdict: &str) -> String {
     assert_eq!(output.status.success(), bug.is_none());
     // The record of a test that passes shows how near it came to the other verdict.
     println!("{report}");
-    // `scripts/test` names these runs, since many would mean that the server has become slow.
-    if report.contains("in overtime") {
-        println!("It needed overtime.");
-    }
 
     let mut recheck = Command::new(CHECK);
     recheck.arg("--recheck").arg(dir.path().join("history.jsonl"));

@@ -30,13 +30,10 @@ use crate::cluster::{Cluster, Knob, Status, network, output};
 use crate::history::{Effect, Event, Fault, Micros, Span, seconds};
 use crate::load::{Connection, Load};
 use crate::model::traps::Trap;
-use crate::verify;
 
 /// How long the cluster gets to heal, or to move replicas.
 const HEALING: Duration = Duration::from_secs(120);
 const BETWEEN_FAULTS: Duration = Duration::from_millis(2500);
-/// Faults go on past the run's time, for this long at most, until the clients have done enough to tell.
-const OVERTIME: Duration = Duration::from_secs(30);
 const LONG_MILLIS: u64 = 7000;
 const MOST_NODES: usize = 12;
 const POLL: Duration = Duration::from_millis(200);
@@ -217,7 +214,7 @@ impl<'a> Saboteur<'a> {
     pub async fn run(mut self, kinds: &[Kind], duration: Duration) -> Result<()> {
         self.load.await_traps().await?;
         let end = Instant::now() + duration;
-        let (mut round, mut overtime) = (Vec::new(), None);
+        let mut round = Vec::new();
         self.recover().await?;
         loop {
             if round.is_empty() {
@@ -228,24 +225,13 @@ impl<'a> Saboteur<'a> {
                 self.inflict(kind).await?;
             }
             self.recover().await?;
-            if Instant::now() < end {
-                continue;
-            }
-            // One long story may have outlasted the run's time by more than this.
-            let began = *overtime.get_or_insert_with(Instant::now);
-            if began.elapsed() >= OVERTIME || self.has_done_enough().await {
+            if Instant::now() >= end {
                 self.end_health();
                 self.cluster.revive()?;
                 ensure!(!self.cluster.has_crashed, "nodes to stay up");
                 return Ok(());
             }
-            self.load.recorder.record(Event::Overtime);
         }
-    }
-
-    async fn has_done_enough(&self) -> bool {
-        !self.load.recorder.so_far(verify::falls_short)
-            && self.load.check_results_were_kept().await.is_ok()
     }
 
     async fn recover(&mut self) -> Result<()> {

@@ -57,15 +57,6 @@ pub fn verify(events: &[Event], slack: f64) -> Report {
     report
 }
 
-/// Whether a run that is still going has too few calls or turns of some kind to tell anything.
-pub fn falls_short(events: &[Event]) -> bool {
-    let (mut report, history) = (Report::default(), History::index(events, 1.0));
-    check_effort(&history, &mut report);
-    scrolls::check(&history, &mut report);
-    locks::check(&history, &mut report);
-    report.broken().contains(&Promise::Enough)
-}
-
 #[derive(Default)]
 struct History<'a> {
     calls: Vec<&'a Call>,
@@ -76,7 +67,6 @@ struct History<'a> {
     nodes: usize,
     faulty: bool,
     outside: bool,
-    had_overtime: bool,
     /// Only in front of a PostgreSQL.
     bulk_rows: Option<i64>,
     hits: u64,
@@ -102,7 +92,6 @@ impl<'a> History<'a> {
                     history.hits = history.hits.max(*hits);
                     history.misses = history.misses.max(*misses);
                 }
-                Event::Overtime => history.had_overtime = true,
                 Event::Crash { .. } | Event::Stuck { .. } => {}
             }
         }
@@ -285,8 +274,7 @@ fn check_effort(history: &History, report: &mut Report) {
             report.violation(Promise::Enough, format!("{count} {what}, of {least} needed"));
         }
     }
-    let figures = done.iter().map(|(what, _, count)| format!("{count} {what}"));
-    let figures = Vec::from_iter(figures.chain(history.had_overtime.then(|| "in overtime".into())));
+    let figures: Vec<_> = done.iter().map(|(what, _, count)| format!("{count} {what}")).collect();
     report.measure(Promise::Enough, figures.join(", "));
 }
 
