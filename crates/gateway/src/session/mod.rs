@@ -699,8 +699,14 @@ impl Session {
     /// be of the type that is inferred for it.
     ///
     /// The future must be run to its end, or the session dropped with it.
-    pub async fn execute(&mut self, sql: &str, params: &[Value]) -> SqlResult<Answer> {
-        direct::execute(self, sql, params).boxed().await
+    // An `async fn` would be compiled again, with all that it reaches, in each crate that awaits it.
+    #[inline(never)]
+    pub fn execute<'a>(
+        &'a mut self,
+        sql: &'a str,
+        params: &'a [Value],
+    ) -> futures::future::BoxFuture<'a, SqlResult<Answer>> {
+        direct::execute(self, sql, params).boxed()
     }
 
     /// The highest epoch that the session has read or written at. After a read outside a
