@@ -62,6 +62,7 @@ enum Operation {
     CancelDrain(NodeId),
     /// With the last hash that the shard had when the operator asked.
     Split(ShardId, u32),
+    InitAfresh(Init),
 }
 
 /// Why an operation is not finished.
@@ -93,6 +94,11 @@ pub async fn init(
     progress: impl FnMut(&str),
 ) -> Result<Status, Refusal> {
     complete(host, peer, Operation::Init(init), progress).await
+}
+
+/// The same for nodes whose directories the caller has just made, so that no cluster can be missing one.
+pub async fn init_afresh(host: &Host, peer: &Address, init: Init) -> Result<Status, Refusal> {
+    complete(host, peer, Operation::InitAfresh(init), |_| {}).await
 }
 
 /// The cluster as the node at `peer` sees it.
@@ -204,7 +210,7 @@ fn with_mismatch(boot: &Boot, why: Unfinished) -> Unfinished {
 }
 
 async fn step(boot: &Boot, operation: Operation) -> Verdict {
-    if let Operation::Init(init) = &operation {
+    if let Operation::Init(init) | Operation::InitAfresh(init) = &operation {
         init.validate()?;
     }
     match (operation, boot.entrance.cluster()) {
@@ -212,7 +218,7 @@ async fn step(boot: &Boot, operation: Operation) -> Verdict {
         (Operation::Status, Some(cluster)) => {
             Ok(checking::canvass(&boot.host, cluster.status()).await)
         }
-        (Operation::Init(_), Some(cluster)) => {
+        (Operation::Init(_) | Operation::InitAfresh(_), Some(cluster)) => {
             // A cluster in which nothing has been defined yet begins at the latest version that it can.
             let Versions { current, latest } = boot.host.versions();
             if cluster.catalog_version() == 0 && current < latest {
@@ -227,7 +233,10 @@ async fn step(boot: &Boot, operation: Operation) -> Verdict {
         (Operation::CancelDrain(node), Some(cluster)) => end_drain(cluster, node).await,
         (Operation::Split(shard, end), Some(cluster)) => split_step(cluster, shard, end).await,
         (Operation::Init(init), None) if boot.rebuff.lock().is_none() => {
-            init_step(boot, init).await
+            init_step(boot, init, SOLITUDE).await
+        }
+        (Operation::InitAfresh(init), None) if boot.rebuff.lock().is_none() => {
+            init_step(boot, init, Duration::ZERO).await
         }
         (_, None) if boot.registry.charter().is_some() || boot.host.mismatch().is_some() => {
             Err(Unfinished::Waiting(why_not_joined(boot)))
@@ -376,7 +385,7 @@ async fn split_step(cluster: &Cluster, shard: ShardId, end: u32) -> Verdict {
     Err(Unfinished::Waiting(format!("shard {} is splitting", shard.0)))
 }
 
-async fn init_step(boot: &Boot, init: Init) -> Verdict {
+async fn init_step(boot: &Boot, init: Init, solitude: Duration) -> Verdict {
     let (members, doubt) = canvass(boot).await;
     let fresh = boot.registry.charter().is_none_or(|charter| !charter.founders().is_empty());
     if fresh && members.len() < init.nodes {
@@ -393,7 +402,7 @@ async fn init_step(boot: &Boot, init: Init) -> Verdict {
         if let Some(doubt) = doubt {
             return Err(Unfinished::Waiting(doubt));
         }
-        if members.len() == 1 && boot.started.elapsed() < SOLITUDE {
+        if members.len() == 1 && boot.started.elapsed() < solitude {
             return Err(Unfinished::Waiting(
                 "making sure that no cluster is missing this node".into(),
             ));

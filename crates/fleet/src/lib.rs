@@ -49,7 +49,7 @@ mod upgrade;
 mod visit;
 
 pub use acceptance::{LEFT_OVER, is_flag_spent};
-pub use admin::{Init, cancel_drain, drain, init, inquire, resume, split, status};
+pub use admin::{Init, cancel_drain, drain, init, init_afresh, inquire, resume, split, status};
 pub use charter::{Charter, voters_on_disk};
 pub use config::{Config, Provenance, Splitting};
 pub use hosting::{Opening, ShardHost};

@@ -91,15 +91,9 @@ impl Layout {
         Layout { shards: self.shards.or(fewest), ..*self }
     }
 
-    pub async fn init(
-        &self,
-        at: &Peer,
-        nodes: usize,
-        progress: impl FnMut(&str),
-    ) -> Result<tributary_epoch::Status> {
+    pub fn of(&self, nodes: usize) -> tributary_fleet::Init {
         let shards = self.shards.map(NonZeroUsize::get);
-        let init = tributary_fleet::Init { nodes, shards, replicas: self.replicas.get() };
-        Ok(tributary_fleet::init(&at.host().await?, &at.peer, init, progress).await?)
+        tributary_fleet::Init { nodes, shards, replicas: self.replicas.get() }
     }
 }
 
@@ -116,8 +110,9 @@ pub struct Init {
 
 impl Init {
     pub async fn run(self) -> Result<()> {
+        let (host, init) = (self.at.host().await?, self.layout.of(self.nodes.get()));
         let status =
-            self.layout.init(&self.at, self.nodes.get(), |news| eprintln!("{news}")).await?;
+            tributary_fleet::init(&host, &self.at.peer, init, |news| eprintln!("{news}")).await?;
         let (nodes, shards) = (status.membership.nodes().len(), status.membership.shards().len());
         println!("cluster {:016x} is serving: {nodes} node(s), {shards} shard(s)", status.cluster);
         Ok(())

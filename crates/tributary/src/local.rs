@@ -205,7 +205,7 @@ impl Up {
             biased;
             failure = started.first_exit() => return failure,
             _ = tokio::signal::ctrl_c() => bail!("interrupted"),
-            served = timeout(START_PATIENCE, self.await_service(&mut manifest, certs_dir.clone(), was_alone)) => {
+            served = timeout(START_PATIENCE, self.await_service(&mut manifest, certs_dir.clone(), old.len())) => {
                 served.with_context(|| format!("the nodes did not come up; their logs are in {}", dir.display()))??;
             }
         }
@@ -350,12 +350,12 @@ impl Up {
         Ok(command)
     }
 
-    /// Also learns the ids that the cluster gave to the nodes.
+    /// Also learns the ids that the cluster gave to the nodes, of which the directory had so many `before`.
     async fn await_service(
         &self,
         manifest: &mut Manifest,
         certs_dir: Option<PathBuf>,
-        was_alone: bool,
+        before: usize,
     ) -> Result<()> {
         for node in &manifest.nodes {
             node.await_answer("/healthz", is_ok).await;
@@ -365,7 +365,7 @@ impl Up {
         let layout =
             if self.follow.is_some() { self.layout.for_following(nodes) } else { self.layout };
         let host = peer.host().await?;
-        if was_alone {
+        if before == 1 && manifest.nodes.len() > 1 {
             // The manifest knows what the blank nodes cannot: that the cluster has not grown before.
             let shown = loop {
                 match tributary_fleet::inquire(&host, &peer.peer).await {
@@ -375,7 +375,10 @@ impl Up {
             };
             tributary_fleet::resume(&host, &peer.peer, &shown).await?;
         }
-        layout.init(&peer, nodes, |_| {}).await?;
+        match before {
+            0 => tributary_fleet::init_afresh(&host, &peer.peer, layout.of(nodes)).await?,
+            _ => tributary_fleet::init(&host, &peer.peer, layout.of(nodes), |_| {}).await?,
+        };
         for node in &mut manifest.nodes {
             // PostgreSQL may have moved, and the cluster has yet to be told.
             node.await_answer("/readyz", |it| is_ok(it) || it.contains(NO_POSTGRES)).await;
