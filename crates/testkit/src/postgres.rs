@@ -9,7 +9,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 /// Below those that the kernel hands out, so that no connection takes the port of a server that is stopped.
 const PORTS: Range<u32> = 12_000..20_000;
@@ -166,7 +166,25 @@ impl Site {
         command
     }
 
+    /// A copy takes a tenth of the time of `initdb`, and `scripts/test` names a place for its original.
+    /// Only a process's first server is one, so that a test's servers differ in their identifiers.
     fn initialize(&self) {
+        static IS_FIRST: AtomicBool = AtomicBool::new(true);
+        let is_first = IS_FIRST.swap(false, Ordering::Relaxed);
+        let original = std::env::var_os("TEST_POSTGRES_ORIGINAL").filter(|_| is_first);
+        let Some(original) = original.map(PathBuf::from) else { return self.run_initdb() };
+        let data = self.dir.join("data");
+        if original.exists() {
+            return copy(&original, &data);
+        }
+        self.run_initdb();
+        // It appears whole, and whoever is second leaves it alone.
+        let draft = tempfile::tempdir_in(original.parent().expect("a path")).expect("a directory");
+        copy(&data, &draft.path().join("data"));
+        _ = std::fs::rename(draft.path().join("data"), original);
+    }
+
+    fn run_initdb(&self) {
         let mut initdb = self.command(Postgres::binary("initdb"));
         let output = initdb
             .env("TZ", "UTC")
@@ -191,6 +209,11 @@ impl Site {
         ]);
         start.output().is_ok_and(|output| output.status.success())
     }
+}
+
+fn copy(from: &Path, to: &Path) {
+    let copied = Command::new("cp").arg("-a").args([from, to]).status();
+    assert!(copied.is_ok_and(|it| it.success()), "cannot copy {}", from.display());
 }
 
 fn output_of(program: &str, args: &[&str]) -> Option<String> {
