@@ -189,10 +189,11 @@ async fn write_beside_a_hang(file: &str, flags: &str, write: &str) {
     until("all are up", || (0..3).all(|node| is_ok(&cluster, node, "/upz")));
     let (client, hang) = (cluster.connect(1).await, cluster.dir().join(file));
     fs::write(&hang, "").unwrap();
+    // The probe also fails while a lease has lapsed, which may be before any write has met the hang.
+    let has_given_up = || said(&cluster).contains("does not end") && !is_ok(&cluster, 0, "/upz");
     let write_to_every_shard =
-        async { while is_ok(&cluster, 0, "/upz") | client.batch_execute(write).await.is_err() {} };
+        async { while !has_given_up() | client.batch_execute(write).await.is_err() {} };
     tokio::time::timeout(std::time::Duration::from_secs(60), write_to_every_shard).await.unwrap();
-    until("it says why", || said(&cluster).contains("does not end"));
     fs::remove_file(hang).unwrap();
     until("it is up again", || is_ok(&cluster, 0, "/upz"));
 }
