@@ -246,3 +246,9 @@ catches! {
     catches_a_holder_with_no_lease: "holder-ignores-lease" under "isolate" breaks "Sequences",
     catches_a_minority_that_acknowledges: "minority-accepts-writes" under "isolate" breaks "Minority",
 }
+
+/// Small caches make few direct fills of keys that have just changed, so it takes longer.
+#[test]
+fn catches_a_direct_fill_that_lags_in_a_small_cache() {
+    check("--seconds 25 --fault none --cache-memory 64KiB", Some("direct-fill-lags"), STALE);
+}
