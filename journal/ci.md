@@ -48,6 +48,24 @@ So the limit that matters is the booked time, 12 minutes, and the build's CPU, a
 Both had Debian's packages and the registries' downloads at hand, which take about another minute. In both, two runs with planted bugs that slow the server needed overtime:
 `catches_blocked_hits` and `catches_stale_caches`.
 
+## Two minutes more
+
+CI then grew to 1,175 s: 475 of build, and the rest tests. One run's record of 2,700 tests showed 747 s of all 32 cores booked, in 798. Its times were replayed through a model of the scheduler, which gave 816 for that run.
+
+| change | gain | how that is known |
+| --- | --- | --- |
+| Nextest lets no test pass one that waits for cores. Runs of eight cores stood among those of six, a test of 72 s started 76 s before the end, and the doctests kept two cores from a fifth benchmark. They are now in order of width and length. | 60 s | the model: 816 to 752 |
+| `cluster up` took 1.8 s for one node and 0.7 for three. A lone node waits 1.5 s for a cluster that may have lost it, which none has in a new directory. | about 35 s | some 380 tests of two cores |
+| A test's first PostgreSQL is a copy. | about 15 s | 0.08 s, against 0.71 for `initdb` |
+| `Session::execute` is boxed where it is defined. | about 20 s | ten programs compiled it, at 50 s of CPU or more each. It was not timed alone. |
+| Fault runs have [no overtime](changed-tests.md#the-last-changes). | 5 s | two runs, 25 s each |
+
+| not done | why |
+| --- | --- |
+| Two idle tests on one pair of cores, for 110 s | Of 502 such tests on a machine with a load of 100, two failed by races of their own. |
+| A lane of long tests for the two cores that runs of three leave | In the model it gained nothing. |
+| Compiling RocksDB beside the crates that wait for it, for perhaps 80 s | Cargo cannot. It takes a second target directory, and a linker that waits. `target/cargo-timings` has each build's chart. |
+
 ## Wrong guesses
 
 - That optimising would shorten the simulations. 300 seeds took 225 s of CPU against 250, and the isolation tests no less than before. It is kept for the servers' margins, and costs about three minutes of build.
@@ -59,8 +77,5 @@ Both had Debian's packages and the registries' downloads at hand, which take abo
 
 - The benchmarks' tests book six cores and use one and a half. Four would save 45 s, if their generators still keep up.
 - A fault run spends 2.5 s between faults, and 3 s loading. Neither waits for a state yet.
-- Sessions' futures are still compiled again in each test program. Boxing `Session::execute` for tests, or merging `node`'s six programs into one, should save a minute.
 - A seed of the simulator with very low limits on writes can get `54000` from `CREATE CACHE`, which its client does not expect. It was seen once, with seed 5500000002.
-- In front of a PostgreSQL the check does not judge Pools, so the planted bug `nobody-waits` goes uncaught there.
 - `mirrors::every_kind_of_change_shows_at_once` took 7 s of CPU on `8c35c5ac`, and 59 s on `9c1a002f`. The cause was not looked for.
-- [Ten promises](../docs/promises.md) are marked unsure. Each needs a check, and then a condition or no mark.
