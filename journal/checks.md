@@ -1234,3 +1234,48 @@ in 2 s. On five cores those clusters recover in 3 to 11 s. The two earlier runs'
 3. `catches_an_old_announcement` had as few as 10 violations. Make the state that it needs, as was done for [the others](luck.md).
 4. `a_flooded_table_is_detached_…` needs a writer that rests 60 ms to outrun the follower. Measure by how much it does on an idle machine.
 5. Nothing here checked the sorting of `en_US` text, a rolling upgrade, or clocks that run at different rates. The first two were read.
+
+## Before the release
+
+The machine's load was 80 to 125 throughout, and the disks were in memory.
+
+### The losses, leaks and wrong answers of `8c35c5ac`
+
+Each script is that release's own, run on `88f6aec4` with default flags. The follower's role has the grant that the guide now asks for, but in ad29.
+
+| bug | its script | its test |
+| --- | --- | --- |
+| fo22, a write on a former primary | passes | `follow/minorities.rs` |
+| wa1, watchers that one write silenced | passes: told within 0.1 s, in 323 MiB | `sim/watchers.rs` |
+| rh2, repeated ids | passes | `a_setval_goes_with_an_identitys_type_…` |
+| qa5's timer | It had none. The timer is gone. | `sim/reopenings.rs` |
+| rd2 and rd4, replies before a commit | both pass | `follow/completions.rs` |
+| older views | not run, for want of a build of `6b053e90` | `backup/releases.rs` |
+| ad29, an audit that was passed | passes | `follow/leaks.rs` |
+| a waiter that acts on later rows | It had none. | `isolation/restarts.rs` |
+| cl5, a write that is missing after a hang-up | **still shows** | `follow/losses.rs`, once the node has heard |
+
+**cl5's script** learns of the commit on a direct connection, hangs up, and reads at once. [The argument](bugs/cl5-a-write-was-found-missing-after-a-lost-connection.md#why-the-rest-stays) that only a barrier for every hit could close that is sound.
+It also claims that a client of the nodes alone cannot tell. That was tried 48 times on three nodes with the follower held up, and in half of those the hang-up never came. The client learned of the end by `txid_status`, an advisory lock,
+a row's lock, a table's lock, a relayed read, or ending the backend. Its next cached read always had the write.
+
+**Four that stay open lose, leak and falsify nothing.** In wa2, 5 of 12 keys are read uncached beside a row of 32 MB. In ad20 and ke23, a migration gets `55000` and is rolled back, and only after `--include`. gr8 sends reads to PostgreSQL, and did not show.
+
+### A short join got `57014`
+
+Work of over 3 ms moves to a thread that has a quarter of a worker's weight, and that offers its core ten times a millisecond. Its turns are timed by the wall clock, so waiting for the core counts as its own work.
+On one core, a join of 30 ms took 0.3 s beside one spinning process and 0.8 s beside three. Beside eight, it got `57014` at its timeout of 2 s, three times of three. Eight nodes on three cores are that crowded: such a run now gave it to four inserts of 24,000 rows.
+The original history is gone, so for that join the cause is inferred.
+
+Nothing had happened, and no answer was wrong. It breaks only E3, which was marked for a starved node. Counting CPU time instead would give `40001` without end to a query that is too slow on a node that is always busy.
+
+### Runs
+
+*Twin* is a new outside checker. One writer makes small writes and some of tens of thousands of rows, and SQLite models each. Five processes read ten cached joins, lists and totals, on any node. Each read must be its query at a version
+between the last that anyone was told of and the last that was sent. With `mirror-goes-stale` planted, 67,152 of 165,076 reads were wrong.
+
+| build | runs | outcome |
+| --- | --- | --- |
+| `88f6aec4` | Every script of earlier bugs but m3, 95 of which take 25 s or more. | ad20, ke23, wa2 and gr9 showed, which are known. g9 took 0.15 ms against 0.07 for a wait. t6 passes, given four shards. |
+| `88f6aec4` | 32 nodes on eight cores, twice: with stutters, pauses and hangs, and with kills, partitions and bad disks. | kept |
+| `88f6aec4` | Twin on 5, 5 and 6 nodes, and on 3 in front of a PostgreSQL. Three runs had kills and pauses. | All 1.27 million reads were right. |
