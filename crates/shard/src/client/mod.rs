@@ -16,6 +16,7 @@
 //! Invariant: an answer is exact at the epoch asked for, whichever replica gave it.
 
 pub(crate) mod changes;
+mod commons;
 mod cover;
 mod doubt;
 mod epochs;
@@ -54,6 +55,7 @@ use tributary_schema::{Catalog, Definition, KeyHash, Source, SourceId, TableId, 
 use tributary_store::Store;
 
 pub(crate) use self::changes::Trail;
+use self::commons::{Afterwards, Commons};
 pub use self::doubt::Suspects;
 pub use self::error::{LockError, ReadError, WriteError};
 pub(crate) use self::fetch::Fetcher;
@@ -92,6 +94,7 @@ pub struct Shards(Arc<Parts>);
 struct Parts {
     fetcher: Arc<Fetcher>,
     lookups: Arc<Lookups>,
+    commons: Commons,
     writer: Arc<Writer>,
     tenancies: Arc<Tenancies>,
 }
@@ -124,11 +127,12 @@ impl Shards {
         let lookups = Arc::new(Lookups::new(fetcher.clone(), mirrors, store.clone()));
         host.spawn(lookups.clone().renew_excerpts());
         Gatherer::start(lookups.clone());
+        let commons = Commons::new(host.clone());
         crate::trail::serve(&host, cluster, service.clone());
         crate::sizes::serve(&host, service.clone(), store.clone());
         crate::snapshot::serve(host, cluster.clone(), service.clone());
         fleet.host_shards(service::Hosting { service, fetcher: fetcher.clone(), store, replicas });
-        Shards(Arc::new(Parts { fetcher, lookups, writer, tenancies }))
+        Shards(Arc::new(Parts { fetcher, lookups, commons, writer, tenancies }))
     }
 
     /// Where this node's fills and uncached reads wait for their turn.
@@ -169,14 +173,33 @@ impl Shards {
     }
 
     /// A fill's [`Shards::lookup`], with a hold on each key that it fetched from another node. Those are kept
-    /// however little memory there is for them.
-    pub fn lookup_and_hold(
+    /// however little memory there is for them. Fills that want a key at the same time share its fetch.
+    pub async fn lookup_and_hold(
         &self,
         source: &Source,
         epoch: Epoch,
         ranges: &[KeyRange],
-    ) -> impl Future<Output = Result<(Vec<Window>, Vec<Hold>), ReadError>> {
-        self.0.lookups.lookup_and_hold(source, epoch, ranges)
+    ) -> Result<(Vec<Window>, Vec<Hold>), ReadError> {
+        let Parts { lookups, commons, .. } = &*self.0;
+        // A lone key's is shared further down, and between epochs too.
+        if let [_] = ranges {
+            return lookups.lookup_and_hold(source, epoch, ranges).await;
+        }
+        let own = |own: Vec<_>| async move { lookups.lookup_and_hold(source, epoch, &own).await };
+        Box::pin(commons.share((source.id, epoch, Afterwards::Held), ranges, own)).await
+    }
+
+    /// A fill's [`Shards::lookup`], of ranges that other fills are likely to want now or in a moment. Only one looks up each.
+    pub async fn lookup_in_common(
+        &self,
+        source: &Source,
+        epoch: Epoch,
+        ranges: &[KeyRange],
+    ) -> Result<Vec<Window>, ReadError> {
+        let own = |own: Vec<_>| async move {
+            Ok((self.lookup(source, epoch, &own, ReadClass::Fill).await?, Vec::new()))
+        };
+        Ok(self.0.commons.share((source.id, epoch, Afterwards::Lingers), ranges, own).await?.0)
     }
 
     /// [`Shards::lookup`] for a definition placed in its table, which need not be in the catalog.

@@ -139,34 +139,25 @@ async fn sorted_lists_that_differ_share_it_too() {
     }
 }
 
-/// Each list is a key of its own. Its other elements take a lookup each, and the one in common 401, which each node keeps.
+/// Each list is a key of its own. Its other elements take a lookup each, and the one in common 401.
 #[tokio::test(start_paused = true)]
-async fn lists_that_cannot_be_split_spare_the_shards_a_key_that_one_of_them_has_fetched() {
+async fn lists_that_cannot_be_split_read_the_key_that_they_have_in_common_once() {
     let limited = format!("{MANY} ORDER BY v.thread LIMIT 1");
     let together = ONE.replace("$1", "ANY($1)");
     let shapes = [(&limited[..], 1, "1,ann"), (&together, 1, "ann"), (MANY, 101, "1,ann")];
     for (query, others, expected) in shapes {
         for begin in ["BEGIN", SNAPSHOT] {
-            let stage =
-                &with_cache(Layout { replicas: 1, shards: 6, ..Layout::default() }, query).await;
-            let read = async |reader: usize| {
+            let stage = &with_cache(spread_out(), query).await;
+            herd(async |reader| {
                 let others = (0..others).map(|n| format!(",{}", 2000 + reader * others + n));
                 let list = format!("'{{1{}}}'", others.collect::<String>());
                 let script = format!("{begin}; {}", query.replace("$1", &list));
                 assert_eq!(stage.on(reader % 3, &script).await, expected);
-            };
-            for reader in HERD..HERD + 9 {
-                read(reader).await;
-            }
-            let of_shards = || {
-                let lent = ["tributary_excerpt_lookups_total", "tributary_mirror_lookups_total"];
-                stage.total(UPQUERIES) - lent.map(|it| stage.total(it)).iter().sum::<u64>()
-            };
-            let before = of_shards();
-            herd(read).await;
-            // A third of the users are on the reader's own node.
-            let (all, most) = (of_shards() - before, (HERD * (others + 401 / 2)) as u64);
-            assert!(all <= most, "{all} lookups, for {begin}; {query}");
+            })
+            .await;
+            let nodes = stage.fleet.nodes().len() as u64;
+            let (all, own) = (stage.total(UPQUERIES), stage.total(FILLS) * others as u64);
+            assert!(all <= own + 401 * nodes, "{all} lookups, beside {own}, for {begin}; {query}");
         }
     }
 }
@@ -373,4 +364,44 @@ async fn a_shared_reading_without_the_cache_shows_what_others_have_written() {
         is_over.set(true);
     };
     tokio::join!(join_all([0, 1, 2].repeat(3).into_iter().map(lead)), write);
+}
+
+fn busy() -> Layout {
+    let mut layout = spread_out();
+    layout.config.thresholds.keeping_burst = Duration::ZERO;
+    layout
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_herd_on_busy_nodes_costs_what_one_reader_on_each_does() {
+    let cost = async |readers: usize| {
+        let (stage, one) = (&with_cache(busy(), ONE).await, ONE.replace("$1", "1"));
+        let upqueries = stage.total(UPQUERIES);
+        herd(async |reader| {
+            if reader < readers {
+                assert_eq!(stage.on(reader % 3, &one).await, "ann")
+            }
+        })
+        .await;
+        (fills_by_node(stage), stage.total(UPQUERIES) - upqueries)
+    };
+    let (lone, herd) = (cost(3).await, cost(HERD).await);
+    assert_eq!(herd.0, [1, 1, 1]);
+    assert!(herd.1 <= lone.1, "{herd:?} against {lone:?}");
+}
+
+/// Each list is a page of its own. All are read on the first node, and the lookups of the others are counted.
+#[tokio::test(start_paused = true)]
+async fn lists_on_a_busy_node_fetch_the_keys_that_they_have_in_common_once() {
+    let together = ONE.replace("$1", "ANY($1)");
+    let stage = &with_cache(busy(), &together).await;
+    let served = |node| stage.fleet.node(node).unwrap().host.metrics().total(UPQUERIES) as usize;
+    let before = served(1) + served(2);
+    herd(async |reader| {
+        let list = format!("'{{1,{}}}'", 2000 + reader);
+        assert_eq!(stage.run(&together.replace("$1", &list)).await, "ann");
+    })
+    .await;
+    let all = served(1) + served(2) - before;
+    assert!(all <= HERD + 401, "{all} lookups");
 }

@@ -18,13 +18,13 @@ use tokio::time::sleep;
 use tributary_epoch::Epoch;
 use tributary_host::workers::aside_if_costly;
 use tributary_schema::{Change, KeyHash, Source, SourceId, Window};
-use tributary_shard::{Calls, Haul, KeyRange, ReadClass, Shards, Work, Worth};
+use tributary_shard::{Calls, Haul, KeyRange, ReadClass, Work, Worth};
 use tributary_value::{Cause, SqlError, SqlResult, Value, meter};
 
 use super::budget::FillBudget;
 use crate::cache::published::CacheHandle;
 use crate::cache::tally::Way;
-use crate::circuit::dataflow::shared::{Sharing, Subplans};
+use crate::circuit::dataflow::shared::Sharing;
 use crate::circuit::dataflow::{Circuit, Listing, Sources, count_read};
 use crate::keep::Keeping;
 use crate::keep::costs::{Saving, timed};
@@ -43,11 +43,12 @@ const RETRY_AFTER: Duration = Duration::from_millis(50);
 
 /// The shards at a fill's epoch.
 struct Upqueries<'a> {
-    shards: &'a Shards,
+    keeping: &'a Keeping,
     cache: &'a CacheHandle,
     epoch: Epoch,
     class: ReadClass,
-    subplans: &'a Subplans,
+    /// Whether it fills a list as one key, so that other lists' fills may make the same lookups.
+    shares: bool,
     lookups: AtomicUsize,
     bytes: AtomicUsize,
     /// To other nodes, as may be expected.
@@ -58,7 +59,11 @@ struct Upqueries<'a> {
 
 impl Upqueries<'_> {
     async fn ask(&self, source: &Source, ranges: &[KeyRange]) -> SqlResult<Vec<Window>> {
-        let mut lookup = pin!(self.shards.lookup(source, self.epoch, ranges, self.class));
+        let shards = &self.keeping.shards;
+        let mut lookup = pin!(match self.shares {
+            true => shards.lookup_in_common(source, self.epoch, ranges).boxed().left_future(),
+            false => shards.lookup(source, self.epoch, ranges, self.class).right_future(),
+        });
         let windows = poll_fn(|context| {
             let polled = lookup.as_mut().poll(context);
             self.has_waited.fetch_or(polled.is_pending(), Relaxed);
@@ -72,7 +77,7 @@ impl Upqueries<'_> {
     /// Local lookups never wait, so without turns a wide fill would hold up every hit behind it.
     async fn in_turns(&self, source: &Source, ranges: &[KeyRange]) -> SqlResult<Vec<Window>> {
         let is_wide = self.lookups.load(Relaxed) + ranges.len() >= TURN_LOOKUPS;
-        let is_local = || self.shards.calls_for(source.id, ranges.len()) == 0.0;
+        let is_local = || self.keeping.shards.calls_for(source.id, ranges.len()) == 0.0;
         let turn = if is_wide && is_local() { TURN_LOOKUPS } else { MOST_RANGES };
         let mut windows = Vec::new();
         for part in ranges.chunks(turn) {
@@ -98,13 +103,13 @@ impl Upqueries<'_> {
 
 impl Sources for Upqueries<'_> {
     async fn lookup(&self, source: &Arc<Source>, ranges: &[KeyRange]) -> SqlResult<Vec<Window>> {
-        *self.calls.lock() += self.shards.calls_for(source.id, ranges.len());
+        *self.calls.lock() += self.keeping.shards.calls_for(source.id, ranges.len());
         self.cache.fill_cost.expect_calls(*self.calls.lock());
         self.in_turns(source, ranges).await
     }
 
     fn lend(&self, source: &Source, haul: &mut Haul) -> SqlResult<()> {
-        self.shards.lend(source, self.epoch, haul);
+        self.keeping.shards.lend(source, self.epoch, haul);
         let lent = haul.hashes().len() - haul.lacking().len();
         self.cache.count_upqueries(source.id, lent);
         self.lookups.fetch_add(lent, Relaxed);
@@ -112,7 +117,7 @@ impl Sources for Upqueries<'_> {
     }
 
     fn sharing(&self) -> Option<Sharing<'_>> {
-        Some(self.cache.sharing(self.subplans, self.epoch))
+        Some(self.cache.sharing(&self.keeping.subplans, self.epoch))
     }
 
     fn changes(&self, _: SourceId, _: &[u8]) -> impl Iterator<Item = &Change> {
@@ -210,13 +215,14 @@ impl Evaluator {
 
     async fn evaluate_now(&self, order: &Order<'_>) -> SqlResult<Evaluated> {
         let Order { cache, key, args, epoch, .. } = *order;
-        let (shards, plan) = (&self.keeping.shards, &cache.definition.plan);
+        let (keeping, plan) = (&*self.keeping, &cache.definition.plan);
         // Other nodes, too, must neither refuse it nor put it behind their misses.
         let class = if order.is_owed { ReadClass::Maintenance } else { ReadClass::Fill };
         let (lookups, bytes, calls, has_waited) = Default::default();
-        let subplans = &self.keeping.subplans;
+        let is_list = |arg: &Value| arg.as_array().is_some_and(|elements| elements.len() > 1);
+        let shares = !order.is_owed && args.iter().any(is_list);
         let upqueries =
-            Upqueries { shards, cache, epoch, class, subplans, lookups, bytes, calls, has_waited };
+            Upqueries { keeping, cache, epoch, class, shares, lookups, bytes, calls, has_waited };
         cache.fills.increment();
         // Each future that wraps another holds it twice and copies it, so this large one is boxed.
         let opening = self.budget.run(order.is_owed, order.open(&upqueries).boxed());
@@ -233,7 +239,7 @@ impl Evaluator {
         let way = if upqueries.has_waited.load(Relaxed) { Way::Fetched } else { Way::Filled };
         // A circuit does not say which source each of its keys is of.
         let in_any = |hash: KeyHash| cache.definition.sources.iter().map(move |it| (*it, hash));
-        let since = since(&self.keeping, cache, keys.iter().copied().flat_map(in_any), epoch);
+        let since = since(keeping, cache, keys.iter().copied().flat_map(in_any), epoch);
         Ok(Evaluated { circuit, keys, listing: Arc::new(listing), cost, way, since })
     }
 }

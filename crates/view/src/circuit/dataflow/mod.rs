@@ -123,13 +123,9 @@ struct Stepping<'a, U> {
 
 /// Counts what a lookup has brought, and returns about how many bytes that is.
 pub fn count_read(windows: &[Window]) -> SqlResult<usize> {
-    let bytes = size_of_windows(windows);
-    meter::make(bytes + size_of_val(windows)).map(|()| bytes)
-}
-
-pub fn size_of_windows(windows: &[Window]) -> usize {
     let entries = windows.iter().flat_map(|window| &window.entries);
-    entries.map(|entry| entry.place.len() + entry.row.len() + 32).sum()
+    let bytes = entries.map(|entry| entry.place.len() + entry.row.len() + 32).sum();
+    meter::make(bytes + size_of_val(windows)).map(|()| bytes)
 }
 
 /// What one instance of an operator remembers. A map has its input's.
