@@ -29,7 +29,7 @@ pub struct Thresholds {
     /// About so many evicted results are freed at once, and then the maintainer pauses for so long.
     pub slice: usize,
     pub between_slices: Duration,
-    /// A step waits this long for a pull, or for a cell's lookup, and then goes on without it.
+    /// A step waits this long for a pull, and then goes on without it.
     pub pull_patience: Duration,
     /// If it has not come after this much longer, the results that need it are evicted.
     pub longest_debt: Duration,
@@ -42,7 +42,7 @@ pub struct Thresholds {
     pub least_shared: usize,
     /// How long each thread may spend at once on circuits, before the node is [busy](crate::keep).
     pub keeping_burst: Duration,
-    /// The same for catching up parked results that nobody reads. With none, they wait for a reader.
+    /// The same for catching up results that nobody reads. With none, they wait for a reader.
     pub spare_burst: Duration,
     /// A test holds the maintainer still for so long before each step.
     pub before_steps: Duration,

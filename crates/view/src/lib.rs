@@ -116,7 +116,7 @@ impl Views {
             time_for_circuits: Allowance::new(config.thresholds.keeping_burst, host.threads()),
             inbox: inbox.clone(),
         });
-        let misses = Misses::start(keeping.clone(), caches.clone(), budget);
+        let misses = Misses::start(keeping.clone(), caches.clone(), &config);
         cache::stats::answer(&host, caches.clone());
         barrier::answer(&host, inbox.clone());
         host.spawn(keeping.clone().keep_time());

@@ -48,6 +48,75 @@ async fn a_cheap_key_that_a_busy_node_has_read_is_served_beside_a_lost_shard() {
     assert_eq!(refusals(true, 30_000).await, 0, "they do not outlast a large write");
 }
 
+const VOTERS: &str = "SELECT u.name FROM votes v JOIN users u ON u.id = v.voter \
+    WHERE v.thread = $1 ORDER BY v.voter";
+
+/// A busy node has a page for each of twelve threads. Those have twelve voters, of the twenty-four users.
+async fn with_pages(change: impl Fn(&mut Layout)) -> (Stage, Vec<String>) {
+    let mut layout = Layout { replicas: 1, shards: 3, ..Layout::default() };
+    layout.config.thresholds.keeping_burst = Duration::ZERO;
+    change(&mut layout);
+    let stage = Stage::with(layout).await;
+    stage.run("INSERT INTO users SELECT n, n::text FROM generate_series(1, 24) n").await;
+    let votes = "SELECT t, v FROM generate_series(1, 12) t, generate_series(1, 12) v";
+    stage.run(&format!("INSERT INTO votes {votes}; CREATE CACHE c AS {VOTERS}")).await;
+    let reads = Vec::from_iter((1..=12).map(|it| VOTERS.replace("$1", &it.to_string())));
+    for sql in &reads {
+        read_often(&stage, sql, 3).await;
+    }
+    (stage, reads)
+}
+
+fn names(voters: std::ops::RangeInclusive<i32>) -> String {
+    Vec::from_iter(voters.map(|it| it.to_string())).join(" ")
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_page_that_nobody_reads_gets_the_keys_of_its_new_rows_while_it_can() {
+    let (stage, reads) = with_pages(|it| it.config.lookup_memory = 0).await;
+    let votes = "SELECT t, v FROM generate_series(1, 12) t, generate_series(13, 24) v";
+    stage.run(&format!("INSERT INTO votes {votes}")).await;
+    sleep(2000 * MS).await;
+    stage.fleet.kill(2);
+    sleep(5000 * MS).await;
+    for sql in &reads {
+        assert_eq!(stage.run(sql).await, names(1..=24));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_page_outlasts_a_lull_in_which_its_mirror_is_not_needed() {
+    for is_lost_first in [false, true] {
+        let (stage, reads) = with_pages(|it| it.config.survey_every = 20 * MS).await;
+        let loans = || stage.total("tributary_mirror_lookups_total");
+        // All the pages are made again, until the names come from a mirror.
+        while loans() < 2 * 12 * 12 {
+            stage.run("EVICT CACHE c").await;
+            for sql in &reads {
+                read_often(&stage, sql, 3).await;
+            }
+        }
+        // No excerpt has these voters.
+        stage.run("UPDATE votes SET voter = voter + 12").await;
+        for sql in &reads {
+            read_often(&stage, sql, 1).await;
+        }
+        if is_lost_first {
+            stage.fleet.kill(2);
+        }
+        sleep(30_000 * MS).await;
+        if !is_lost_first {
+            stage.fleet.kill(2);
+        }
+        sleep(5000 * MS).await;
+        for (thread, sql) in (1..).zip(&reads) {
+            let delete = format!("DELETE FROM votes WHERE thread = {thread} AND voter = 13");
+            let first = if stage.try_on(0, &delete).await.is_ok() { 14 } else { 13 };
+            assert_eq!(stage.run(sql).await, names(first..=24));
+        }
+    }
+}
+
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "its reader waits")]
 async fn the_reader_of_a_result_that_has_put_off_a_change_does_not_wait() {

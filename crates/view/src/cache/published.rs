@@ -41,6 +41,8 @@ pub struct Published {
     pub(crate) is_only_decorations: bool,
     /// One write can change all of its keys, so circuits would each take a step for it. Pages wait until they are read.
     pub(crate) is_rank: bool,
+    /// The sources whose keys its rows name.
+    pub(crate) probed: Vec<SourceId>,
     pub(crate) program: Program,
     pub(crate) patterns: Patterns,
     pub(crate) shelves: Shelves,
@@ -74,6 +76,7 @@ impl Published {
             start: start_of(&definition),
             is_only_decorations: first_scan(&plan.body).is_none(),
             is_rank: plan.counts_a_rank(),
+            probed: plan.probes().iter().map(|scan| scan.source.id).collect(),
             fill_cost: FillCost::default(),
             upkeep: Upkeep::default(),
             oversized: Oversized::default(),

@@ -68,6 +68,11 @@ impl Keeping {
         !resident.is_needed() && self.prefers_pages(&resident.cache)
     }
 
+    /// Whether a new row of one of a cache's results may name a key that only other nodes have.
+    pub fn probes_afar(&self, cache: &Published) -> bool {
+        cache.probed.iter().any(|source| self.shards.calls_for(*source, 1) > 0.0)
+    }
+
     /// The frames after a source was dropped are silent about it. The schema is at least as new as the newest.
     pub fn has_sources_of(&self, cache: &Published) -> bool {
         let schema = self.cluster.schema();

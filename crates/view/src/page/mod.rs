@@ -37,12 +37,14 @@ use parking_lot::RwLock;
 use smallvec::SmallVec;
 use tributary_epoch::Epoch;
 use tributary_shard::Hold;
+use tributary_value::{Row, row};
 
 pub use self::patch::{Patterns, patch};
 pub use self::sheet::Sheet;
 pub use self::shelf::{Shelf, Shelves};
 use self::stamps::{Stamps, Stretch, mark_of};
 pub use self::window::{Past, Window};
+use crate::cache::published::{CacheHandle, Published};
 use crate::keep::costs::Saving;
 use crate::keep::policy::{Policy, Popularity, Tick};
 use crate::key::Key;
@@ -222,7 +224,8 @@ impl Pages {
         let (sheet, mut since) = (Sheet::of(&page.bytes), page.since);
         let nearest = at.clamp(since, Epoch(page.checked.load(Relaxed)));
         if nearest != at {
-            let Some((slots, steady)) = self.check(request, sheet, (nearest, at), past) else {
+            let Some((slots, steady)) = self.check(request.cache, sheet, (nearest, at), past)
+            else {
                 return Found::Stale;
             };
             let (first, through) = steady.into_inner();
@@ -245,13 +248,13 @@ impl Pages {
     /// `None` if its body may differ.
     fn check(
         &self,
-        request: &Request,
+        cache: &Published,
         sheet: Sheet,
         (exact, at): (Epoch, Epoch),
         past: &impl Past,
     ) -> Option<(Slots, Stretch)> {
         let (stamps, between) = (&self.stamps, exact.min(at)..=exact.max(at));
-        let mut steady = Some(stamps.clear_around(&request.cache.definition.sources, at))
+        let mut steady = Some(stamps.clear_around(&cache.definition.sources, at))
             .filter(|it| it.contains(&exact))?;
         // Equal bytes would not prove that nothing has changed in between, so only the stamps say since when.
         let mut is_same = |own: Stretch| {
@@ -271,6 +274,34 @@ impl Pages {
             (0..).zip(sheet.slot_marks).filter(|(_, it)| !is_same(stamps.steady_around(**it, at)));
         let slots = slots.map(|(slot, _)| slot).collect();
         Some((slots, steady))
+    }
+
+    pub fn stripes(&self) -> usize {
+        self.stripes.len()
+    }
+
+    /// One stripe's pages of these `caches` whose bodies may have changed by `at`, and all of each cache that is marked.
+    pub fn neglected<'a>(
+        &self,
+        stripe: usize,
+        caches: &'a [(CacheHandle, bool)],
+        at: Epoch,
+        past: &impl Past,
+    ) -> Vec<(&'a CacheHandle, Row, Formats)> {
+        let if_neglected = |page: &Page| {
+            let (cache, is_marked) = caches.iter().find(|it| page.shelf.is_of(&it.0))?;
+            let (sheet, checked) = (Sheet::of(&page.bytes), Epoch(page.checked.load(Relaxed)));
+            if !is_marked
+                && let Some((slots, steady)) =
+                    self.check(cache, sheet, (checked, at.max(checked)), past)
+            {
+                // Or the stamps would forget in time that it has not changed.
+                page.checked.fetch_max(if slots.is_empty() { steady.end().0 } else { 0 }, Relaxed);
+                return None;
+            }
+            Some((cache, row::decode(sheet.args).ok()?, page.formats))
+        };
+        self.stripes[stripe].read().iter().filter_map(if_neglected).collect()
     }
 
     /// Gives a page its patched `reply`, unless another reader has been quicker.
@@ -309,12 +340,16 @@ impl Pages {
         reads: Option<u8>,
     ) -> bool {
         let is_last = |page: &Page| page.is_of(request, key);
+        // One that is no newer still takes over if it holds more, as when a mirror has gone.
+        let count = holds.len();
+        let is_outdone = |last: &Page| {
+            let holds_fewer = last.holds.as_ref().map_or(0, |it| it.0.len()) < count;
+            last.checked.load(Relaxed) < served.epoch.0 || last.since <= served.epoch && holds_fewer
+        };
         let (believed, freed) = match reads {
             Some(reads) => (policy.believed(reads), 0),
             None => match self.stripe(key.hash).read().find(key.hash, is_last) {
-                Some(last) if last.checked.load(Relaxed) < served.epoch.0 => {
-                    (last.reads.get(now), last.size())
-                }
+                Some(last) if is_outdone(last) => (last.reads.get(now), last.size()),
                 last => return last.is_some(),
             },
         };
@@ -341,7 +376,7 @@ impl Pages {
         };
         let mut stripe = self.stripe(key.hash).write();
         let (size, freed) = match stripe.find_mut(key.hash, is_last) {
-            Some(last) if last.checked.load(Relaxed) >= served.epoch.0 => (0, 0),
+            Some(last) if !is_outdone(last) => (0, 0),
             Some(last) => {
                 let freed = last.size();
                 // A key that had to be rolled to the epoch gives no hold.

@@ -15,7 +15,9 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use futures::FutureExt;
+use tokio::time::timeout;
 use tributary_epoch::Epoch;
+use tributary_host::flights::{Flights, Role};
 use tributary_host::{Bug, Counter};
 use tributary_shard::{Work, Worth};
 use tributary_value::{Meter, SqlResult};
@@ -40,11 +42,15 @@ const A_TURN: Duration = Duration::from_micros(40);
 const LIGHT_FILL: Duration = Duration::from_micros(200);
 /// A read fetches no more often than this.
 const MOST_FETCHES: usize = 6;
+/// It waits no longer for another reader's page, which may be held up by a shard that only that one's epoch needs.
+const PATIENCE: Duration = Duration::from_millis(500);
 
 pub struct Direct {
-    keeping: Arc<Keeping>,
+    pub(super) keeping: Arc<Keeping>,
     /// For a key that has earned a circuit.
     filler: Arc<Filler>,
+    /// By hash, the keys for which some reader is fetching. The rest of a herd waits for the page that it makes.
+    fetching: Flights<u64, ()>,
     fills: Counter,
     patches: Counter,
 }
@@ -62,6 +68,8 @@ pub struct Read<'a> {
 pub enum Has {
     Nothing,
     Page,
+    /// The same, and no reader is asking.
+    UnreadPage,
 }
 
 /// Why a run has not answered.
@@ -82,7 +90,7 @@ impl Direct {
             "tributary_patched_pages_total",
             "Reads answered with a kept reply, of which some fields were read again.",
         );
-        Self { keeping, filler, fills, patches }
+        Self { keeping, filler, fetching: Flights::default(), fills, patches }
     }
 
     /// Appends the result if a page has it, or a circuit that is not to make way for one.
@@ -152,7 +160,7 @@ impl Direct {
         let suits = match &resident {
             Some(resident) => has == Has::Page || self.keeping.reassembles(resident),
             None if has == Has::Page => true,
-            None if is_busy => !self.must_wait(cache),
+            None if is_busy => !self.must_wait(cache) && !self.fetching.contains(&read.key.hash),
             None => !policy.is_due(cache, read.key.hash) && !self.must_wait(cache),
         };
         if !suits || !cost.may_be_direct() {
@@ -162,8 +170,7 @@ impl Direct {
         if let Some(resident) = &resident {
             policy.remember(read.key.hash, resident.reads.record(residents.now()));
         }
-        let (outcome, took) = self.run(read, has, &Fetched::default(), out);
-        self.charge(cache, took);
+        let outcome = self.run(read, has, &Fetched::default(), out);
         match (&outcome, &resident) {
             (Err(Failure::Lacks), None) if is_busy => {}
             (Err(_), Some(resident)) => resident.set_needed(),
@@ -190,7 +197,7 @@ impl Direct {
         out: &mut BytesMut,
     ) -> SqlResult<Option<Answer>> {
         let (Keeping { cluster, shards, policy, .. }, cache) = (&*self.keeping, read.request.cache);
-        let (mut read, mut fetched) = (read, Fetched::default());
+        let (mut read, mut fetched, mut flight) = (read, Fetched::default(), None);
         if !self.keeping.pages.has_hash(read.key.hash) && self.must_wait(cache) {
             let is_popular = policy.estimate(read.key.hash) >= POPULAR;
             let worth = if is_popular { Worth::ManyReads } else { Worth::OneRead };
@@ -206,8 +213,15 @@ impl Direct {
                 }
                 Err(has) => has,
             };
-            let (outcome, took) = self.run(read, has, &fetched, out);
-            self.charge(cache, took);
+            if (round, has) == (0, Has::Nothing)
+                && self.fetching.contains(&read.key.hash)
+                && let Role::Passenger(passenger) = self.fetching.join(&read.key.hash)
+            {
+                policy.record(read.key.hash);
+                _ = Box::pin(timeout(PATIENCE, passenger.wait(|_| false))).await;
+                continue;
+            }
+            let outcome = self.run(read, has, &fetched, out);
             let is_light = cache.fill_cost.direct().time() < LIGHT_FILL;
             match outcome {
                 Ok(served) => {
@@ -215,6 +229,7 @@ impl Direct {
                     return Ok(Some(Answer { served, was_resident: has == Has::Page, way }));
                 }
                 Err(Failure::Lacks) if is_light && fetched.is_little_wanted(shards) => {
+                    flight = flight.or_else(|| self.fetching.join(&read.key.hash).lead());
                     fetched.fetch(shards, cache, read.epoch).await?
                 }
                 Err(_) => break,
@@ -222,6 +237,20 @@ impl Direct {
         }
         cache.fill_cost.record_way(false);
         Ok(None)
+    }
+
+    /// Makes a page anew for no reader, so that it holds what its program now reads.
+    pub async fn renew(&self, request: &Request<'_>, epoch: Epoch) {
+        let read = Read { request, key: &Key::new(request.cache, request.args), epoch };
+        let (mut fetched, out) = (Fetched::default(), &mut BytesMut::new());
+        for _ in 0..=MOST_FETCHES {
+            let Err(Failure::Lacks) = self.run(read, Has::UnreadPage, &fetched, out) else {
+                return;
+            };
+            let Ok(()) = fetched.fetch(&self.keeping.shards, request.cache, epoch).await else {
+                return;
+            };
+        }
     }
 
     /// Appends a part of a list at exactly `epoch`, unless it has been read enough to have a circuit.
@@ -236,8 +265,7 @@ impl Direct {
             Err(Has::Nothing) if self.must_wait(cache) => return None,
             Err(has) => has,
         };
-        let (outcome, took) = self.run(read, has, &Fetched::default(), out);
-        self.charge(cache, took);
+        let outcome = self.run(read, has, &Fetched::default(), out);
         Some(Answer { served: outcome.ok()?, was_resident: has == Has::Page, way: Way::Filled })
     }
 
@@ -248,24 +276,18 @@ impl Direct {
         shards.admission().must_wait() && !cost.is_below_a_hop() && !is_quick()
     }
 
-    /// Counts a run against the present turn.
-    fn charge(&self, cache: &Published, took: Took) {
-        if !cache.fill_cost.is_below_a_hop() {
-            self.keeping.shards.admission().charge_for_work(took.time());
-        }
-    }
-
+    /// It counts against the present turn.
     fn run(
         &self,
         read: Read,
         has: Has,
         fetched: &Fetched,
         out: &mut BytesMut,
-    ) -> (Result<Served, Failure>, Took) {
+    ) -> Result<Served, Failure> {
         let Keeping { host, cluster, shards, .. } = &*self.keeping;
         let (Read { request, epoch, .. }, cache, start) = (read, read.request.cache, out.len());
         if !(cache.published..=cluster.newest()).contains(&epoch) {
-            return (Err(Failure::Other), Took::default());
+            return Err(Failure::Other);
         }
         let read_at = Epoch(epoch.0 - u64::from(host.has_bug(Bug::DirectFillLags)));
         let (sources, mut machine) =
@@ -284,7 +306,10 @@ impl Direct {
             cache.fill_cost.record_steps(took);
         }
         machine.put_back();
-        (outcome, took)
+        if !cache.fill_cost.is_below_a_hop() {
+            shards.admission().charge_for_work(took.time());
+        }
+        outcome
     }
 
     /// Offers a reply as a page. A key whose runs have cost more than steps would have, by as much as a circuit takes to
@@ -292,6 +317,10 @@ impl Direct {
     fn keep(&self, Read { request, key, .. }: Read, has: Has, made: Made, price: Price) {
         let (Keeping { pages, policy, residents, inbox, .. }, cache) =
             (&*self.keeping, request.cache);
+        if has == Has::UnreadPage {
+            pages.keep((request, key), made, (policy, residents.now()), None);
+            return;
+        }
         let (runs, reply_bytes) = (policy.record(key.hash), made.reply.len());
         if has == Has::Page {
             cache.upkeep.record_change(true);

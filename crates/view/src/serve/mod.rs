@@ -15,6 +15,7 @@ mod forward;
 mod list;
 mod owners;
 mod refill;
+mod tend;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -34,7 +35,9 @@ pub use self::refill::{Refilled, Refiller};
 use crate::cache::Caches;
 use crate::cache::published::Published;
 use crate::cache::tally::Answer;
+use crate::config::Config;
 use crate::keep::Keeping;
+use crate::keep::allowance::Allowance;
 use crate::key::Key;
 use crate::request::Request;
 
@@ -49,12 +52,14 @@ pub struct Misses {
 
 impl Misses {
     /// Also starts answering other nodes' misses.
-    pub fn start(keeping: Arc<Keeping>, caches: Arc<Caches>, budget: usize) -> Self {
-        let filler = Arc::new(Filler::new(keeping.clone(), budget));
+    pub fn start(keeping: Arc<Keeping>, caches: Arc<Caches>, config: &Config) -> Self {
+        let filler = Arc::new(Filler::new(keeping.clone(), config.budget));
         let forwarder = Forwarder::start(keeping.clone(), filler.clone());
         let (direct, elsewhere) =
             (Direct::new(keeping.clone(), filler.clone()), Elsewhere::start(keeping.clone()));
-        let direct = Arc::new(direct);
+        let (direct, host) = (Arc::new(direct), &keeping.host);
+        let spare_time = Allowance::new(config.thresholds.spare_burst, host.threads());
+        host.spawn(tend::tend(direct.clone(), caches.clone(), spare_time));
         Owner { keeping: keeping.clone(), caches, direct: direct.clone(), filler: filler.clone() }
             .start();
         Self { keeping, direct, filler, forwarder, elsewhere }

@@ -118,6 +118,7 @@ impl Surveyor {
         loop {
             sleep(self.mirrors.config.survey_every).await;
             if !self.fetcher.cluster.catalog().sources.is_empty()
+                && !self.has_what_is_lost()
                 && let Some(plan) = self.survey().await
             {
                 *self.plan.lock() = Some(plan);
@@ -138,6 +139,13 @@ impl Surveyor {
         let (fewest, surveys) = self.warming;
         self.warming = if missing < fewest { (missing, 0) } else { (fewest, surveys + 1) };
         missing == 0 || !self.mirrors.may_seed() || self.warming.1 >= WARMING_PATIENCE
+    }
+
+    /// Whether its mirrors have keys of a shard that is stopped. Results may rest on those, so the plan stays as it is.
+    fn has_what_is_lost(&self) -> bool {
+        let cluster = &self.fetcher.cluster;
+        !self.feeders.is_empty()
+            && cluster.membership().shards().any(|it| cluster.is_stopped(it.id))
     }
 
     /// Without mirrors, that is.

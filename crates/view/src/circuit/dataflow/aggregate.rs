@@ -113,26 +113,17 @@ impl Groups {
         if is_exhausted {
             // Whatever an exhausted group has just put out is taken back with the rest.
             out.extend(self.rows(operator)?.into_iter().map(|(row, count)| (row, -count)));
-            out.extend(Box::pin(self.open_again(operator, input, env, stepping)).await?);
+            let (envs, mut cutoff) = ([env.into()], Cutoff::default());
+            let opening = Box::pin(open(operator, input, &envs, &mut cutoff, stepping.sources));
+            let opened = opening.await?.remove(0);
+            let State::Groups(groups) = opened.state else { unreachable!("it opens as groups") };
+            super::keys(input, &self.input, env, &mut |hash| stepping.reroutes.push((hash, -1)));
+            *self = *groups;
+            super::keys(input, &self.input, env, &mut |hash| stepping.reroutes.push((hash, 1)));
+            out.extend(opened.rows);
         }
         consolidate(&mut out);
         Ok(out)
-    }
-
-    async fn open_again(
-        &mut self,
-        operator: &Operator,
-        input: &Operator,
-        env: &[Value],
-        stepping: &mut Stepping<'_, impl Sources>,
-    ) -> SqlResult<Rows> {
-        let (envs, mut cutoff) = ([env.into()], Cutoff::default());
-        let opened = open(operator, input, &envs, &mut cutoff, stepping.sources).await?.remove(0);
-        let State::Groups(groups) = opened.state else { unreachable!("it opens as groups") };
-        super::keys(input, &self.input, env, &mut |hash| stepping.reroutes.push((hash, -1)));
-        *self = *groups;
-        super::keys(input, &self.input, env, &mut |hash| stepping.reroutes.push((hash, 1)));
-        Ok(opened.rows)
     }
 
     fn rows(&self, operator: &Operator) -> SqlResult<Rows> {

@@ -2,7 +2,7 @@
 //!
 //! Changes that were put off may need lookups, and by the next read their shard may be lost. So after any change
 //! the maintainer makes a *round* of its results, and has those that are parked take their changes in the background.
-//! It passes over those that their readers will [reassemble](Keeping::reassembles).
+//! It passes over those that their readers will [reassemble](Keeping::reassembles) from what is at hand.
 //!
 //! Invariant: rounds take a bounded share of the node's time, and leave half of the background's lanes free.
 
@@ -65,7 +65,8 @@ impl Maintainer {
             if !resident.parking.is_parked() || is_stale {
                 continue;
             }
-            match held.state.as_ref().filter(|_| !keeping.reassembles(resident)) {
+            let is_owed = !keeping.reassembles(resident) || keeping.probes_afar(&resident.cache);
+            match held.state.as_ref().filter(|_| is_owed) {
                 Some(state) => {
                     price.0 += held.price_of(state, held.put_off().rows).0 + AROUND_A_JOB.0;
                     self.rounds.found.push(slot);

@@ -98,6 +98,7 @@ fn may_be_overtaken() {
     crate::circuit::maintain::races::overtake();
 }
 
+#[derive(Default)]
 pub struct Residents {
     /// By [`Key::hash`]. Of two keys with one hash, only one can be resident.
     table: papaya::HashMap<u64, Arc<Resident>, FxBuildHasher>,
@@ -116,17 +117,7 @@ pub struct Residents {
 
 impl Residents {
     pub fn new(budget: usize, done: Epoch) -> Self {
-        Self {
-            table: papaya::HashMap::default(),
-            done: AtomicU64::new(done.0),
-            now: AtomicU8::new(0),
-            quarter: AtomicU32::new(0),
-            members_in_demand: papaya::HashSet::default(),
-            reply_bytes: Arc::default(),
-            reply_allowance: AtomicUsize::new(0),
-            budget,
-            foreign_bytes: AtomicUsize::new(0),
-        }
+        Self { done: done.0.into(), budget, ..Self::default() }
     }
 
     /// The newest epoch at which every resident result is exact.

@@ -34,6 +34,7 @@ impl Quarter {
     pub const LENGTH: Duration = Duration::from_millis(250);
 }
 
+#[derive(Default)]
 pub struct Parking {
     doom: Doom,
     last_read: AtomicU32,
@@ -54,21 +55,7 @@ pub struct Parking {
 
 impl Parking {
     pub fn new(doom: Doom, Quarter(now): Quarter) -> Self {
-        let (is_marked, is_wanted, is_evicted, is_spoiled, is_in_crowds) = Default::default();
-        let (worth_waiting, signals, heard, caught_up) = Default::default();
-        Self {
-            doom,
-            last_read: now.into(),
-            is_marked,
-            is_wanted,
-            worth_waiting,
-            is_evicted,
-            is_spoiled,
-            is_in_crowds,
-            signals,
-            heard,
-            caught_up,
-        }
+        Self { doom, last_read: now.into(), ..Self::default() }
     }
 
     /// Returns whether that is the first of this quarter.
