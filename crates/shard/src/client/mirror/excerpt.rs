@@ -25,25 +25,56 @@ pub const MOST_USES: u8 = 3;
 
 /// Keeps one key that was fetched from another node here and current, so that it can be read while its shard cannot.
 ///
-/// Its holder pays for the memory. A gap in the frames, or a write to very many keys of its source, ends it until it has been renewed.
+/// Once the excerpts' own share for such keys is full, its holder pays for the memory. A gap in the frames, or a write to very many keys of its source, ends it until it has been renewed.
 #[derive(Clone)]
 pub struct Hold(Arc<Held>);
 
 struct Held {
     bytes: usize,
-    total: Arc<AtomicUsize>,
+    is_paid: bool,
+    holdings: Arc<Holdings>,
+}
+
+/// The bytes of all the excerpts that are held.
+#[derive(Default)]
+pub struct Holdings {
+    /// Those that count among the excerpts' memory, where most would be even if nothing held them.
+    free: AtomicUsize,
+    most_free: usize,
+    paid: AtomicUsize,
+}
+
+impl Holdings {
+    pub fn new(most_free: usize) -> Arc<Self> {
+        Arc::new(Self { most_free, ..Self::default() })
+    }
+
+    /// By their holders.
+    pub fn paid(&self) -> usize {
+        self.paid.load(Relaxed)
+    }
+
+    fn hold(self: &Arc<Self>, bytes: usize) -> Held {
+        let add = |free: usize| Some(free + bytes).filter(|it| *it <= self.most_free);
+        let is_paid = self.free.try_update(Relaxed, Relaxed, add).is_err();
+        if is_paid {
+            self.paid.fetch_add(bytes, Relaxed);
+        }
+        Held { bytes, is_paid, holdings: self.clone() }
+    }
 }
 
 impl Hold {
-    /// What the key took when it was first held.
+    /// What its holder pays. That goes by what the key took when it was first held.
     pub fn bytes(&self) -> usize {
-        self.0.bytes
+        size_of::<Self>() + if self.0.is_paid { self.0.bytes } else { 0 }
     }
 }
 
 impl Drop for Held {
     fn drop(&mut self) {
-        self.total.fetch_sub(self.bytes, Relaxed);
+        let Holdings { free, paid, .. } = &*self.holdings;
+        (if self.is_paid { paid } else { free }).fetch_sub(self.bytes, Relaxed);
     }
 }
 
@@ -153,13 +184,10 @@ impl Excerpt {
         (self.uses, self.unread_changes) = (MOST_USES.min(self.uses + 1), 0);
     }
 
-    /// `total` counts the bytes of all that are held.
-    pub fn hold(&mut self, total: &Arc<AtomicUsize>) -> Hold {
+    pub fn hold(&mut self, holdings: &Arc<Holdings>) -> Hold {
         Hold(self.held.upgrade().unwrap_or_else(|| {
             // Earlier versions soon go.
-            let held =
-                Arc::new(Held { bytes: Self::size_for(self.latest.size()), total: total.clone() });
-            total.fetch_add(held.bytes, Relaxed);
+            let held = Arc::new(holdings.hold(Self::size_for(self.latest.size())));
             self.held = Arc::downgrade(&held);
             held
         }))
@@ -243,5 +271,21 @@ impl Excerpt {
             version = version.earlier.as_mut().expect("it has one");
         }
         version.earlier = None;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn holders_pay_only_for_what_passes_the_share() {
+        let holdings = Holdings::new(1000);
+        let hold = |bytes| Hold(Arc::new(holdings.hold(bytes)));
+        let holds = [600, 600, 400].map(hold);
+        assert_eq!(holds.each_ref().map(|it| it.bytes() - size_of::<Hold>()), [0, 600, 0]);
+        assert_eq!(holdings.paid(), 600);
+        drop(holds);
+        assert_eq!((hold(1000).bytes(), holdings.paid()), (size_of::<Hold>(), 0));
     }
 }

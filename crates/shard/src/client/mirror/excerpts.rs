@@ -26,7 +26,7 @@ use tributary_epoch::{Cluster, Epoch, Frame};
 use tributary_host::Bug;
 use tributary_schema::{Definition, KeyHash, SourceId, Window};
 
-use super::excerpt::{Excerpt, Hearing, MOST_USES, Taken};
+use super::excerpt::{Excerpt, Hearing, Holdings, MOST_USES, Taken};
 use super::stretch::Stretch;
 use super::{MOST_ROLLED, Mirrors};
 use crate::client::Fetcher;
@@ -129,7 +129,7 @@ pub struct Excerpts {
     has_renewals: Notify,
     has_doubts: Notify,
     bytes: AtomicUsize,
-    held_bytes: Arc<AtomicUsize>,
+    holdings: Arc<Holdings>,
     /// The most bytes of one stretch that nobody holds.
     largest: usize,
     /// Counts the steps of eviction, which go round the stripes.
@@ -147,10 +147,11 @@ pub struct Recalled {
 }
 
 impl Excerpts {
-    pub fn new(largest: usize) -> Self {
+    /// Those that are held count among them up to `most_held` bytes, and their holders pay for the rest.
+    pub fn new(largest: usize, most_held: usize) -> Self {
         let stripes = (0..STRIPES).map(|_| Mutex::default()).collect();
         let (doubts, heard, changed, to_renew, has_renewals, has_doubts) = Default::default();
-        let (bytes, held_bytes, steps, are_wanted) = Default::default();
+        let (bytes, steps, are_wanted) = Default::default();
         Self {
             stripes,
             doubts,
@@ -160,7 +161,7 @@ impl Excerpts {
             has_renewals,
             has_doubts,
             bytes,
-            held_bytes,
+            holdings: Holdings::new(most_held),
             largest,
             steps,
             are_wanted,
@@ -169,7 +170,7 @@ impl Excerpts {
 
     /// What they take, less what holders pay for.
     pub fn bytes(&self) -> usize {
-        self.bytes.load(Relaxed).saturating_sub(self.held_bytes.load(Relaxed))
+        self.bytes.load(Relaxed).saturating_sub(self.holdings.paid())
     }
 
     #[inline]
@@ -205,7 +206,7 @@ impl Excerpts {
             excerpt.note_use();
             holds
                 .iter_mut()
-                .for_each(|holds: &mut Vec<Hold>| holds.push(excerpt.hold(&self.held_bytes)));
+                .for_each(|holds: &mut Vec<Hold>| holds.push(excerpt.hold(&self.holdings)));
             exact(cluster, excerpt, epoch, hearing).cloned()
         };
         let found: SmallVec<[_; 8]> = haul.lacking().map(|(_, sought)| find(sought)).collect();
@@ -283,7 +284,7 @@ impl Excerpts {
             self.insert(&mut stripe, new, doubt);
         }
         let kept = stripe.find((source, doubt), &sought)?;
-        let hold = is_held.then(|| kept.hold(&self.held_bytes));
+        let hold = is_held.then(|| kept.hold(&self.holdings));
         // That takes a frame after `label`, so renewals end when the changes do.
         if is_left_behind && kept.is_held() && !kept.is_current(doubt) {
             self.renew(kept);

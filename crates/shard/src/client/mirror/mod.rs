@@ -66,7 +66,7 @@ use crate::service::Service;
 const MOST_ROLLED: u64 = 256;
 /// The longest that a fill waits for a mirror to take a large write.
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(1);
-/// Excerpts may always take one part in this many of the memory, whatever mirrors want.
+/// Excerpts may always take one part in this many of the memory, whatever mirrors want. Half of that may be held.
 const SURE_SHARE: usize = 16;
 /// One part in so many is left for mirrors to grow into, and no excerpt is larger.
 const SPARE_SHARE: usize = 64;
@@ -164,8 +164,8 @@ impl Mirrors {
             ),
         };
         let (held, demand, bytes, is_warm, caught_up) = Default::default();
-        let (excerpts, service) =
-            (Excerpts::new(config.memory / SPARE_SHARE), fetcher.service.clone());
+        let excerpts = Excerpts::new(config.memory / SPARE_SHARE, config.memory / SURE_SHARE / 2);
+        let service = fetcher.service.clone();
         Self { config, held, demand, excerpts, bytes, is_warm, caught_up, service, store, meters }
     }
 
