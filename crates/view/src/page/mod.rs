@@ -14,7 +14,7 @@
 //! each other's. The maintainer only says how much room they have. A stripe is locked only to find, check, copy or swap a
 //! page, and never while a source is read.
 //!
-//! A page [holds](Hold) the source keys that it read from other nodes, and pays for them. Frames keep those current, so its program
+//! A page [holds](Hold) the source keys that it read from other nodes, and may pay for them. Frames keep those current, so its program
 //! can be run again while their shards are gone.
 //!
 //! Invariant: a page is exact at every epoch from its `since` through the one that it has been `checked` for.
@@ -102,7 +102,7 @@ impl Page {
     fn is_of(&self, request: &Request, key: &Key) -> bool {
         (self.hash, self.formats) == (key.hash, request.formats)
             && self.shelf.is_of(request.cache)
-            && *Sheet::of(&self.bytes).args == *key.args
+            && *Sheet::prefetched(&self.bytes).args == *key.args
     }
 }
 
@@ -254,8 +254,9 @@ impl Pages {
         past: &impl Past,
     ) -> Option<(Slots, Stretch)> {
         let (stamps, between) = (&self.stamps, exact.min(at)..=exact.max(at));
-        let mut steady = Some(stamps.clear_around(&cache.definition.sources, at))
+        let mut steady = Some(stamps.clear_around(&cache.definition.sources, cache.published, at))
             .filter(|it| it.contains(&exact))?;
+        [sheet.body, sheet.slot_marks].into_iter().for_each(|marks| stamps.prefetch(marks));
         // Equal bytes would not prove that nothing has changed in between, so only the stamps say since when.
         let mut is_same = |own: Stretch| {
             steady = *steady.start().max(own.start())..=*steady.end().min(own.end());

@@ -16,6 +16,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use parking_lot::Mutex;
+use prefetch_index::prefetch_index;
 use tributary_epoch::{Cluster, Epoch, Frame, Roster};
 use tributary_host::{Bug, Host};
 use tributary_schema::{KeyHash, SourceId};
@@ -152,12 +153,19 @@ impl Stamps {
         entry.store(epoch << EPOCH_SHIFT | gap << TAG_BITS | tag, Release);
     }
 
-    /// The epochs around `at` that have been heard, and between which it is known which keys of these sources changed.
+    /// A page's marks each miss the processor's cache, and can all do so at once.
     #[inline]
-    pub fn clear_around(&self, sources: &[SourceId], at: Epoch) -> Stretch {
+    pub fn prefetch(&self, marks: &[Mark]) {
+        marks.iter().for_each(|it| prefetch_index(std::slice::from_ref(self.find(*it).0), 0));
+    }
+
+    /// The epochs around `at` that have been heard, and between which it is known which keys of these sources changed.
+    /// The frames are silent about a source until it has been `published`.
+    #[inline]
+    pub fn clear_around(&self, sources: &[SourceId], published: Epoch, at: Epoch) -> Stretch {
         let heard = self.heard();
         let each = sources.iter().map(|source| self.of_source(*source).load(Acquire));
-        let doubt = Epoch(each.fold(self.all.load(Acquire), u64::max));
+        let doubt = Epoch(each.fold(self.all.load(Acquire), u64::max)).max(published);
         if (doubt..=heard).contains(&at) { doubt..=heard } else { at..=at }
     }
 
@@ -193,9 +201,8 @@ mod tests {
     fn is_unchanged(stamps: &Stamps, key: usize, since: u64) -> bool {
         let at = Epoch(1 << 20);
         stamps.hear_of(&[], at);
-        let known =
-            [stamps.clear_around(&[SOURCE], at), stamps.steady_around(mark_of(hash(key)), at)];
-        known.iter().all(|it| it.contains(&Epoch(since)))
+        stamps.clear_around(&[SOURCE], Epoch(0), at).contains(&Epoch(since))
+            && stamps.steady_around(mark_of(hash(key)), at).contains(&Epoch(since))
     }
 
     #[test]

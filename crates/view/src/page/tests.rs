@@ -33,30 +33,31 @@ fn a_page_shows_what_the_engine_does_at_every_epoch_that_it_answers_for() {
 
 fn run(catalog: &Catalog, seed: u64, ways: &mut Ways) {
     let definition = catalog.caches.values().next().unwrap();
-    let (cache, rng) =
-        (Published::new(definition.clone(), Epoch(0)), &mut StdRng::seed_from_u64(seed));
-    let cache: CacheHandle = Arc::new(cache);
+    // The frames are silent about its sources until it is published.
+    let (published, rng) = (seed as usize % 3 * 4, &mut StdRng::seed_from_u64(seed));
+    let cache: CacheHandle = Arc::new(Published::new(definition.clone(), Epoch(published as u64)));
     // The smaller has so few stamps that it forgets most, and room for only some pages.
     let budget = [8 << 10, 1 << 20][seed as usize % 2];
     let (pages, policy) = (Pages::new(budget), Policy::new(budget));
     let arguments = |_| definition.query.params.iter().map(|it| argument(*it, rng)).collect();
     let keys: Vec<Row> = (0..4).map(arguments).collect();
     let (mut tables, mut models, mut answers) = (MemoryTables::default(), Vec::new(), Vec::new());
-    for newest in 0..EPOCHS {
+    for newest in 0..published + EPOCHS {
         for _ in 0..if newest == 0 { seed * 30 } else { rng.random_range(0..3) } {
             write(catalog, &mut tables, rng);
         }
         models.push(models.last().unwrap_or(&Model::default()).after(catalog, &tables));
         let select = |args: &Row| tables.select(catalog, &definition.query.rel, args);
         answers.push(Vec::from_iter(keys.iter().map(select)));
-        pages.stamps.hear_of(models[newest].changed(), Epoch(newest as u64));
+        let changed = if newest > published { models[newest].changed() } else { &[] };
+        pages.stamps.hear_of(changed, Epoch(newest as u64));
         let room = if rng.random_ratio(1, 10) { 0 } else { budget / 8 };
         pages.fit(room, 2, (&policy, NOW), || rng.random());
-        for _ in 0..6 {
+        for _ in (0..6).filter(|_| newest >= published) {
             let (which, at) =
                 (rng.random_range(0..4), newest.saturating_sub(rng.random_range(0..3)));
             let formats = Formats::of([rng.random_ratio(1, 4); 64]).unwrap();
-            let at = At::Exactly(Epoch(at as u64));
+            let at = At::Exactly(Epoch(at.max(published) as u64));
             let (request, mut out) =
                 (Request { cache: &cache, args: &keys[which], formats, at }, BytesMut::new());
             let Ok(served) = read((&pages, &policy), &request, &models, ways, &mut out) else {
