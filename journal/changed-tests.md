@@ -184,7 +184,7 @@ The logs do not say for what: an undecided prepare, a lock's tenancy, or the las
 | test | change | verdict |
 | --- | --- | --- |
 | `catches_histories_that_merge` | It restarts without clients first, and its returning node holds no replica. A sound run of that story is new. | As strict: it demands the same complaint. Both sound runs also demand the row once more. |
-| `catches_a_direct_fill_that_lags` | Its nodes are thrifty, where they had small caches. | It demands the same verdicts. It no longer shows that `kill_among_direct_fills` would notice that bug. |
+| `catches_a_direct_fill_that_lags` | Its nodes are thrifty, where they had small caches. | It demands the same verdicts. It no longer showed that `kill_among_direct_fills` would notice that bug, so it was less strict, and the old case is back beside it. |
 | every fault run with own tables | Each node has one more client of a sequence, and sessions leave when a story sends them away. | As strict. |
 | every fault run | Its 30 s of overtime begin after its last fault. | No limit on a promise changed. The floor on throughput is lower for stories that outlast their run's time. |
 | runs on given hosts | Watchers hold a cursor, so an overloaded node keeps them. | The old ones took a documented `57P01` for a refused hit. CI has no such run. |
@@ -198,7 +198,7 @@ Another than their authors read these against their diffs.
 
 | test | verdict |
 | --- | --- |
-| `lists_that_cannot_be_split_…` in `herds.rs` | **Less strict.** It now warms the shared key first. A cold herd of different lists may each read it, which is a known issue, and breaks B11. |
+| `lists_that_cannot_be_split_…` in `herds.rs` | **Less strict.** It now warms the shared key first. A cold herd of different lists could each read it, which broke B11. **It has been put back as it was,** and [the system mended](herds-and-holds.md). |
 | two in `slices.rs` | One allows more evictions before its reads, and demands the same answers. The other now demands the budget at once, for a smaller row. |
 | the other tests that followed the deletion of cells | As strict. |
 | `automatic_caches_rest_while_they_lose_…` | It times its query warm, and makes costlier writes for each read. It asserts the same. |

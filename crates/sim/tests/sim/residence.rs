@@ -1,7 +1,9 @@
 //! Keys that have been read, and are to be answered from memory. One that should panic is an open bug. Each test first does without its trigger.
 
+use std::cell::Cell;
 use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use tributary_host::memory::Conditions;
 use tributary_sim::Layout;
@@ -50,9 +52,11 @@ async fn a_cheap_key_that_a_busy_node_has_read_is_served_beside_a_lost_shard() {
 
 const VOTERS: &str = "SELECT u.name FROM votes v JOIN users u ON u.id = v.voter \
     WHERE v.thread = $1 ORDER BY v.voter";
+const NEW_VOTES: &str =
+    "INSERT INTO votes SELECT t, v FROM generate_series(1, 12) t, generate_series(13, 24) v";
 
-/// A busy node has a page for each of twelve threads. Those have twelve voters, of the twenty-four users.
-async fn with_pages(change: impl Fn(&mut Layout)) -> (Stage, Vec<String>) {
+/// A node, which is busy unless that is changed, has read twelve threads. Those have twelve voters, of the twenty-four users.
+async fn with_results(change: impl Fn(&mut Layout)) -> (Stage, Vec<String>) {
     let mut layout = Layout { replicas: 1, shards: 3, ..Layout::default() };
     layout.config.thresholds.keeping_burst = Duration::ZERO;
     change(&mut layout);
@@ -62,7 +66,7 @@ async fn with_pages(change: impl Fn(&mut Layout)) -> (Stage, Vec<String>) {
     stage.run(&format!("INSERT INTO votes {votes}; CREATE CACHE c AS {VOTERS}")).await;
     let reads = Vec::from_iter((1..=12).map(|it| VOTERS.replace("$1", &it.to_string())));
     for sql in &reads {
-        read_often(&stage, sql, 3).await;
+        read_often(&stage, sql, 20).await;
     }
     (stage, reads)
 }
@@ -73,10 +77,35 @@ fn names(voters: std::ops::RangeInclusive<i32>) -> String {
 
 #[tokio::test(start_paused = true)]
 async fn a_page_that_nobody_reads_gets_the_keys_of_its_new_rows_while_it_can() {
-    let (stage, reads) = with_pages(|it| it.config.lookup_memory = 0).await;
-    let votes = "SELECT t, v FROM generate_series(1, 12) t, generate_series(13, 24) v";
-    stage.run(&format!("INSERT INTO votes {votes}")).await;
+    let (stage, reads) = with_results(|it| it.config.lookup_memory = 0).await;
+    stage.run(NEW_VOTES).await;
     sleep(2000 * MS).await;
+    stage.fleet.kill(2);
+    sleep(5000 * MS).await;
+    for sql in &reads {
+        assert_eq!(stage.run(sql).await, names(1..=24));
+    }
+}
+
+/// Its node has since become busy, so its next reader would have made a page of it.
+#[tokio::test(start_paused = true)]
+async fn a_circuit_that_nobody_reads_gets_them_too() {
+    let (stage, reads) = with_results(|it| {
+        (it.config.lookup_memory, it.config.thresholds.keeping_burst) = (0, 20 * MS)
+    })
+    .await;
+    let (stage, threads) = (&stage, &Cell::new(100));
+    let keep_busy = async |_| loop {
+        let thread = threads.replace(threads.get() + 1);
+        read_often(stage, &VOTERS.replace("$1", &thread.to_string()), 1).await;
+    };
+    let write = async {
+        sleep(2000 * MS).await;
+        stage.run(NEW_VOTES).await;
+        sleep(2000 * MS).await;
+    };
+    tokio::select! { biased; () = write => {} _ = join_all((0..8).map(keep_busy)) => {} }
+    assert!(stage.total("tributary_direct_fills_total") > 1000, "it was never busy");
     stage.fleet.kill(2);
     sleep(5000 * MS).await;
     for sql in &reads {
@@ -87,7 +116,7 @@ async fn a_page_that_nobody_reads_gets_the_keys_of_its_new_rows_while_it_can() {
 #[tokio::test(start_paused = true)]
 async fn a_page_outlasts_a_lull_in_which_its_mirror_is_not_needed() {
     for is_lost_first in [false, true] {
-        let (stage, reads) = with_pages(|it| it.config.survey_every = 20 * MS).await;
+        let (stage, reads) = with_results(|it| it.config.survey_every = 20 * MS).await;
         let loans = || stage.total("tributary_mirror_lookups_total");
         // All the pages are made again, until the names come from a mirror.
         while loans() < 2 * 12 * 12 {

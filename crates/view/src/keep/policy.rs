@@ -260,10 +260,6 @@ impl Policy {
         let bar = self.bar() * (1.0 - share) + score * share;
         self.bar.store(bar.to_bits(), Relaxed);
     }
-
-    pub fn clear_bar(&self) {
-        self.bar.store(0, Relaxed);
-    }
 }
 
 #[cfg(test)]

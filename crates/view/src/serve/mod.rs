@@ -31,7 +31,7 @@ pub use self::fill::{Evaluator, Order};
 use self::filler::{Filler, Standing};
 use self::forward::{Forwarder, Owner, Unheard};
 pub use self::list::List;
-pub use self::refill::{Refilled, Refiller};
+pub use self::refill::Refiller;
 use crate::cache::Caches;
 use crate::cache::published::Published;
 use crate::cache::tally::Answer;

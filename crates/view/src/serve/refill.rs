@@ -10,15 +10,14 @@ use std::sync::Arc;
 use tokio::sync::{Semaphore, oneshot};
 use tributary_epoch::Epoch;
 use tributary_host::workers::{COSTLY, aside_if_costly};
-use tributary_schema::KeyHash;
 use tributary_value::{SqlError, SqlResult, row};
 
 use super::filler::Filler;
-use crate::circuit::dataflow::Listing;
+use crate::circuit::dataflow::Reroutes;
+use crate::circuit::maintain::Update;
 use crate::circuit::resident::Resident;
 use crate::circuit::resident::resting::{LARGEST_SHARE, Resting, size_of_result};
 use crate::keep::Keeping;
-use crate::keep::costs::Saving;
 
 pub struct Refiller {
     keeping: Arc<Keeping>,
@@ -29,21 +28,13 @@ pub struct Refiller {
     most_bytes: usize,
 }
 
-/// A result as it is at one epoch.
-pub struct Refilled {
-    pub state: Resting,
-    pub keys: Box<[KeyHash]>,
-    pub listing: Arc<Listing>,
-    pub saving: Saving,
-}
-
 impl Refiller {
     pub(super) fn new(keeping: Arc<Keeping>, filler: Arc<Filler>, budget: usize) -> Self {
         let lanes = Semaphore::new(keeping.host.threads());
         Self { keeping, filler, lanes, most_bytes: budget / LARGEST_SHARE }
     }
 
-    pub async fn refill(self: Arc<Self>, of: Arc<Resident>, epoch: Epoch) -> SqlResult<Refilled> {
+    pub async fn refill(self: Arc<Self>, of: Arc<Resident>, epoch: Epoch) -> SqlResult<Update> {
         let ((sender, outcome), host) = (oneshot::channel(), self.keeping.host.clone());
         host.spawn(async move {
             let _lane = self.lanes.acquire().await;
@@ -54,7 +45,7 @@ impl Refiller {
         outcome.await.map_err(|_| SqlError::refused("the result has been evicted"))?
     }
 
-    async fn fill(&self, resident: &Resident, epoch: Epoch) -> SqlResult<Refilled> {
+    async fn fill(&self, resident: &Resident, epoch: Epoch) -> SqlResult<Update> {
         let Resident { cache, key, .. } = resident;
         let args = row::decode(&key.args)?;
         let evaluated = self.filler.fill_for_upkeep(cache, (key, &args), epoch).await?;
@@ -63,6 +54,7 @@ impl Refiller {
         if size_of_result(key, &state, keys.len(), &listing) > self.most_bytes {
             return Err(SqlError::refused("the result has grown too large to keep"));
         }
-        Ok(Refilled { state, keys, listing, saving: evaluated.cost })
+        let (listing, afresh) = (Some(listing), Some((keys, evaluated.cost)));
+        Ok(Update { state, reroutes: Reroutes::new(), listing, afresh })
     }
 }

@@ -147,10 +147,8 @@ impl Upqueries {
         ranges: &[KeyRange],
     ) -> SqlResult<Vec<Window>> {
         if self.shards.calls_for(source.id, ranges.len()) == 0.0 {
-            return Ok(self
-                .shards
-                .lookup(source, self.epoch, ranges, ReadClass::Maintenance)
-                .await?);
+            let lookup = self.shards.lookup(source, self.epoch, ranges, ReadClass::Maintenance);
+            return Ok(lookup.await?);
         }
         let make = |(_, ranges): &(SourceId, Vec<KeyRange>)| {
             let (shards, source, epoch, ranges) =

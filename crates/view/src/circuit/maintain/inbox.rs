@@ -64,10 +64,8 @@ impl Inbox {
         let (candidates, offers) = mpsc::unbounded_channel();
         let room = Arc::new(Semaphore::new(budget / LARGEST_SHARE / 1024));
         let (wanted, is_wanted) = Default::default();
-        (
-            Self { candidates, room, wanted, is_wanted, done: watch::Sender::new(done) },
-            Offers(offers),
-        )
+        let done = watch::Sender::new(done);
+        (Self { candidates, room, wanted, is_wanted, done }, Offers(offers))
     }
 
     /// Drops the candidate if too much is already waiting.

@@ -19,7 +19,7 @@ use crate::circuit::resident::Resident;
 use crate::circuit::resident::history::Step;
 use crate::circuit::resident::resting::Resting;
 use crate::keep::costs::{Price, Saving, timed};
-use crate::serve::{Refilled, Refiller};
+use crate::serve::Refiller;
 
 /// A job in the background may take so many times the steps of one that is awaited.
 const LEEWAY: u64 = 8;
@@ -74,13 +74,6 @@ pub struct Update {
     pub afresh: Option<(Box<[KeyHash]>, Saving)>,
 }
 
-impl From<Refilled> for Update {
-    fn from(Refilled { state, keys, listing, saving }: Refilled) -> Self {
-        let (reroutes, afresh) = (Reroutes::new(), Some((keys, saving)));
-        Self { state, reroutes, listing: Some(listing), afresh }
-    }
-}
-
 impl Job {
     pub async fn run(self) -> JobResult {
         let (slot, resident, step) = (self.slot, self.resident.clone(), self.step);
@@ -89,7 +82,7 @@ impl Job {
         let refiller = self.refiller.clone();
         let (mut update, took) = timed(self.update()).await;
         if update.as_ref().is_err_and(|error| error.state == SqlState::PROGRAM_LIMIT_EXCEEDED) {
-            update = refiller.refill(resident.clone(), step.end).await.map(Update::from);
+            update = refiller.refill(resident.clone(), step.end).await;
         }
         JobResult { slot, resident, step, rows, price: took.price(), is_typical, update }
     }
@@ -97,7 +90,7 @@ impl Job {
     async fn refill_if_possible(self) -> Update {
         let Job { refiller, resident, state, step, .. } = self;
         if let Ok(refilled) = refiller.refill(resident, step.end).await {
-            return refilled.into();
+            return refilled;
         }
         tokio::time::sleep(REFILL_PAUSE).await;
         Update { state, reroutes: Reroutes::new(), listing: None, afresh: None }

@@ -38,6 +38,7 @@ use tributary_schema::{Cache, CacheId, Catalog};
 use self::changes::Name;
 use self::feed::Feed;
 use self::inventory::{Inventory, Slot};
+pub use self::job::Update;
 use self::pulls::Pulls;
 use self::rounds::Rounds;
 use self::routes::Routes;

@@ -37,10 +37,15 @@ impl Rounds {
 }
 
 impl Maintainer {
-    /// A lone node outlasts none of its shards.
+    /// A lone node outlasts none of its shards. A busy one that has them all leaves its rounds for quieter times.
     pub(super) fn begin_round_if_due(&mut self) {
-        if std::mem::take(&mut self.rounds.is_due)
-            && self.keeping.cluster.membership().nodes().len() > 1
+        let Keeping { cluster, shards, .. } = &*self.keeping;
+        let is_far = |source: &_| shards.calls_for(*source, 1) > 0.0;
+        let has_far =
+            self.caches.handles().iter().flat_map(|it| &it.definition.sources).any(is_far);
+        if (has_far || !self.keeping.is_busy())
+            && std::mem::take(&mut self.rounds.is_due)
+            && cluster.membership().nodes().len() > 1
         {
             self.rounds.pass.start();
         }

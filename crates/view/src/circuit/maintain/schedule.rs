@@ -339,10 +339,9 @@ impl Maintainer {
             _ if held.stale_since.is_some() => When::Afresh,
             0 if !held.resident.parking.has_signal() && !work.has_crowd_news => When::Now,
             _ if work.is_wanted => When::Now,
-            _ if self.keeping.reassembles(&held.resident) => match put_off <= few_put_off {
-                true => When::OnceWanted,
-                false => When::Never,
-            },
+            _ if !work.has_turn && self.keeping.reassembles(&held.resident) => {
+                if put_off <= few_put_off { When::OnceWanted } else { When::Never }
+            }
             _ if price <= self.most_awaited() && held.is_in_use() => When::Perhaps,
             _ if work.has_turn => When::InBackground,
             _ if put_off <= few_put_off => When::OnceWanted,

@@ -69,6 +69,7 @@ impl Arrivals {
 }
 
 /// One result's part in a step.
+#[derive(Default)]
 pub struct Work {
     /// When it was last exact, unless it is parked.
     pub start: Epoch,
@@ -83,12 +84,7 @@ pub struct Work {
 pub type Works = BTreeMap<Slot, Work>;
 
 fn work_of(works: &mut Works, slot: Slot, start: Epoch) -> &mut Work {
-    works.entry(slot).or_insert(Work {
-        start,
-        is_wanted: false,
-        has_crowd_news: false,
-        has_turn: false,
-    })
+    works.entry(slot).or_insert(Work { start, ..Work::default() })
 }
 
 impl Interest for Inventory {

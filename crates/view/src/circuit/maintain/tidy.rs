@@ -255,7 +255,7 @@ impl Maintainer {
         let of_circuits = is_full.then(|| self.sample_worst()).flatten().map(|it| it.1);
         match self.least_of_pages().into_iter().chain(of_circuits).reduce(f32::min) {
             Some(score) => policy.move_bar(score, 0.05),
-            None if !is_full => policy.clear_bar(),
+            None if !is_full => policy.move_bar(0.0, 1.0),
             None => {}
         }
         let (room, most) = (
