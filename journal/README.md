@@ -31,7 +31,7 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 - [A change costs its delta, and no cache slows another](upkeep.md); [reading no more than the answer needs](pushdown.md); [ranges and order without a cache](orderings.md); [caches that read the clock](clock.md)
 - [Which results get memory](eviction.md), and [a hot result that depends on every shard](hot-results.md)
 - [Parking the results that a write reaches](parking.md), [one log for each key](cursors.md), and [which version a hit gives](newest-version.md)
-- [One owner for each decision on the way of a miss](miss-path.md), [a fill that builds no state](flat-fills.md), [one that runs where a hit does](direct-fills.md), [plans compiled to programs](programs.md), [pages](pages.md), and [deleting what those made needless](deleting-cells.md)
+- [One owner for each decision on the way of a miss](miss-path.md), [a fill that builds no state](flat-fills.md), [one that runs where a hit does](direct-fills.md), [plans compiled to programs](programs.md), [pages](pages.md), [deleting what those made needless](deleting-cells.md), and [herds and holds](herds-and-holds.md)
 
 **Overload and failure**
 

@@ -108,7 +108,4 @@ A count's run is about a microsecond more than its lookup, for 15% of reads, whi
 
 ## Next
 
-1. Let a busy node's readers of one cold key share its fetches, as a flight does for circuits.
-2. Fetch in the background the keys that a held page's new rows name.
-3. A merged window, as a feed's, has no places yet. An edit of an old post runs the program.
-4. A page that rests on a mirror holds nothing of it. If the mirror is dropped, the page needs its shards for the next change.
+Sharing fetches, and pages that need a lost shard, [have since been mended](herds-and-holds.md). That entry also says why a merged window still has no places.
