@@ -52,7 +52,7 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 - Writes ([a map](write-cost.md)): [the beat](write-beat.md) and then [the tick](tick.md) and [its tempo](tempo.md), [closing it sooner](closing.md), [cheaper syncs](log-syncs.md), [loading in bulk](bulk-load.md), [the write buffer](write-buffer.md), [why every replica derives](deriving-once.md), [deriving on bytes](compiled-derivations.md)
 - RocksDB: [pacing compaction](compaction-pace.md), and [whole filters](filters.md)
 
-**Large clusters** ([where the time goes](where-the-time-goes.md), [a generator that can send the target](lean-client.md), [a map](scale.md), [cache nodes](cache-nodes.md), and the [first](first-large-runs.md), [second](second-large-runs.md), [third](tenth-of-the-target.md), [fourth](fourth-large-run.md), [fifth](fifth-large-run.md) and [sixth](sixth-large-run.md) runs)
+**Large clusters** ([where the time goes](where-the-time-goes.md), [a generator that can send the target](lean-client.md), [a map](scale.md), [cache nodes](cache-nodes.md), and the [first](first-large-runs.md), [second](second-large-runs.md), [third](tenth-of-the-target.md), [fourth](fourth-large-run.md), [fifth](fifth-large-run.md), [sixth](sixth-large-run.md) and [seventh](seventh-large-run.md) runs)
 
 - [Small changes ride with their notices](riders.md), [cheaper frames](frames.md), and [a slower pace](idle-cost.md)
 - [Mirrors and pods](mirrors.md), [excerpts](excerpts.md), [both as one cache](source-keys.md), [a fill that calls many nodes](wide-fills.md), and [one gatherer for a site-wide ranking](gatherer.md)
