@@ -469,6 +469,8 @@ impl<'a> Tracer<'a> {
                 | ArrayOp::Contains
                 | ArrayOp::Overlaps,
             ) => Ok(Trace::default()),
+            // An array of numbers stays one, as a comment's path does.
+            Function::Array(ArrayOp::Concat | ArrayOp::Append | ArrayOp::Remove) => Ok(trace),
             Function::Print(ty) if ty.is_string() => Ok(trace),
             // A collation does not pass through a value of another type, so it may be the default.
             Function::Json(_)
