@@ -68,6 +68,17 @@ async fn what_stays_the_same_in_a_subquery_or_a_step_is_not_gone_through_for_eac
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_join_by_the_elements_of_an_array_does_not_try_every_pair() {
+    let lists = "(SELECT ARRAY[k, v] AS ids FROM b ORDER BY k LIMIT #) l";
+    let joins = [
+        format!("{lists} JOIN a ON a.id = ANY(ids)"),
+        format!("{lists} LEFT JOIN a ON a.v = ANY(ids)"),
+        format!("a LEFT JOIN {lists} ON a.v = ANY(ids)"),
+    ];
+    check_linear(|_| joins.iter().map(|it| format!("SELECT count(*) FROM {it}")).collect()).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_moving_frame_gives_its_booleans_back() {
     let frame = "OVER (ORDER BY id ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING)";
     let query = |call| format!("SELECT {call}(id % 7 = 0) {frame} FROM a");

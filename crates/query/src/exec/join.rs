@@ -4,7 +4,7 @@
 //! near the block's keys, which makes this a batched lookup join. If not, it is read in full for
 //! each block, so blocks are large: a hash join that needs no more memory than one of them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use futures::stream::Fuse;
 use futures::{StreamExt, TryStreamExt};
@@ -65,6 +65,24 @@ struct Stretch<'a> {
     charge: Charge<'a>,
 }
 
+impl Stretch<'_> {
+    /// The positions of the rows that have any of these keys, each once.
+    fn with_any(&self, keys: impl Iterator<Item = Row>) -> Vec<usize> {
+        let keys = BTreeSet::from_iter(keys.map(|values| key::encode(&values)));
+        keys.iter().filter_map(|key| self.by_key.get(key)).flatten().copied().collect()
+    }
+}
+
+/// The keys that can match, of a row whose key expressions have these `values`.
+fn keys_in(join: &Join, values: Row) -> impl Iterator<Item = Row> {
+    let (whole, elements) = match &values[..] {
+        [Value::Array(elements)] if join.by_element => (None, elements.to_vec()),
+        _ => (Some(values), Vec::new()),
+    };
+    let keys = whole.into_iter().chain(elements.into_iter().map(|element| vec![element]));
+    keys.filter(|key| !key.iter().any(Value::is_null))
+}
+
 impl<'a> Operator<'a, '_> {
     pub(super) fn join(self, join: &'a Join, probe: &[Row]) -> Batches<'a> {
         let mut driver = self.run(&join.driver, probe);
@@ -98,11 +116,13 @@ impl<'a> Joining<'a, '_> {
         }
         let (mut by_key, mut probe) = (FxHashMap::<_, Vec<usize>>::default(), Vec::new());
         for (at, row) in rows.iter().enumerate() {
-            let values = operator.eval_all(&join.driver_keys, row)?;
-            if !values.iter().any(Value::is_null) {
+            for values in keys_in(join, operator.eval_all(&join.driver_keys, row)?) {
                 charge.add(2 * row_size(&values))?;
-                by_key.entry(key::encode(&values)).or_default().push(at);
-                probe.extend(join.other.wants_keys().then_some(values));
+                let alike = by_key.entry(key::encode(&values)).or_default();
+                if alike.last() != Some(&at) {
+                    alike.push(at);
+                    probe.extend(join.other.wants_keys().then_some(values));
+                }
             }
             operator.statement().pace(0).await?;
         }
@@ -120,8 +140,16 @@ impl<'a> Joining<'a, '_> {
             && (tried == 0 || !meter::is_turn_over())
             && let Some(other) = block.arrived.pop_front()
         {
-            operator.encode(&join.other_keys, &other, &mut key)?;
-            for &at in block.by_key.get(&key).into_iter().flatten() {
+            let listed;
+            let partners = if join.by_element {
+                listed =
+                    block.with_any(keys_in(join, operator.eval_all(&join.other_keys, &other)?));
+                &listed[..]
+            } else {
+                operator.encode(&join.other_keys, &other, &mut key)?;
+                block.by_key.get(&key).map_or(&[][..], Vec::as_slice)
+            };
+            for &at in partners {
                 let driver = &block.rows[at];
                 let row =
                     if join.swapped { [&other[..], driver] } else { [driver, &other[..]] }.concat();

@@ -1,7 +1,7 @@
 //! Plans a join: which side drives, and whether its rows become lookups in the other.
 
 use tributary_schema::{JoinKind, Rel};
-use tributary_value::{Expr, SqlResult};
+use tributary_value::{AmbientCall, Comparison, Expr, Function, SqlResult};
 
 use super::ties::Rerun;
 use super::{Demand, Join, Plan, PlanNode, Planner, Traits, bare_column, equality, sorts, varies};
@@ -13,6 +13,8 @@ struct Side<'a> {
     rel: &'a Rel,
     demand: Demand,
     keys: Vec<Expr>,
+    /// Whether its key is an array, in which the other's is to be found.
+    has_list: bool,
 }
 
 impl<'a> Side<'a> {
@@ -33,14 +35,46 @@ impl<'a> Side<'a> {
             ..Demand::default()
         };
         demand.rename(own);
-        Self { rel, demand: demand.reading(&keys), keys }
+        Self { rel, demand: demand.reading(&keys), keys, has_list: false }
+    }
+
+    /// What its rows can be found by, given the other side's keys.
+    fn sought_by(&self) -> &[Expr] {
+        if self.has_list { &[] } else { &self.keys }
     }
 
     /// What is wanted of it when the other side drives.
     fn driven(&self) -> Demand {
-        let probe = self.keys.iter().map(bare_column).collect();
+        let probe = self.sought_by().iter().map(bare_column).collect();
         Demand { probe, order: Vec::new(), rows: None, fewest: None, ..self.demand.clone() }
     }
+}
+
+/// Takes out an `x = ANY(array)` between the sides of a join whose left one has this `width`. Gives each side's
+/// part, and whether the array is the left one's. Neither can fail, so it does not matter which rows they meet.
+fn take_membership(on: &mut Vec<Expr>, width: usize) -> Option<((Expr, Expr), bool)> {
+    let is_safe = |part: &Expr| part.is_total() && part.is_deterministic();
+    let is_left = |part: &Expr| {
+        let is_safe = match part {
+            // A statement looks at the locks only once.
+            Expr::Call(Function::Ambient(AmbientCall::BlockingPids), args) => is_safe(&args[0]),
+            _ => is_safe(part),
+        };
+        let columns = Some(part.columns()).filter(|_| is_safe)?;
+        let (first, last) = (*columns.first()? < width, *columns.last()? < width);
+        (first == last).then_some(first)
+    };
+    let (at, found) = on.iter().enumerate().find_map(|(at, filter)| {
+        let Expr::Any(Comparison::Eq, value, list) = filter else { return None };
+        let (value, list) = (Expr::clone(value), Expr::clone(list));
+        match (is_left(&value)?, is_left(&list)?) {
+            (true, false) => Some((at, ((value, list), false))),
+            (false, true) => Some((at, ((list, value), true))),
+            _ => None,
+        }
+    })?;
+    on.remove(at);
+    Some(found)
 }
 
 impl Planner<'_> {
@@ -71,11 +105,15 @@ impl Planner<'_> {
             keys.extend(pair);
             !is_key
         });
+        let listed = keys.0.is_empty().then(|| take_membership(&mut on, width)).flatten();
+        let list_is_left = listed.as_ref().map(|it| it.1);
+        keys.extend(listed.map(|it| it.0));
 
         let demand = demand.reading(on.iter().chain(&above));
         let padding = (kind == JoinKind::Left).then(|| right.width());
-        let left = Side::new(left, 0, &demand, &left_filters, &keys.0);
-        let right = Side::new(right, width, &demand, &right_filters, &keys.1);
+        let mut left = Side::new(left, 0, &demand, &left_filters, &keys.0);
+        let mut right = Side::new(right, width, &demand, &right_filters, &keys.1);
+        (left.has_list, right.has_list) = (list_is_left == Some(true), list_is_left == Some(false));
         let (driver, other, swapped) = self.choose_driver(kind, &left, &right)?;
         let reads_once = if swapped { left.rel } else { right.rel }.is_volatile();
         let (driver_keys, other_keys) =
@@ -89,6 +127,7 @@ impl Planner<'_> {
             other,
             driver_keys,
             other_keys,
+            by_element: list_is_left.is_some(),
             swapped,
             padding,
             condition,
@@ -109,7 +148,8 @@ impl Planner<'_> {
     ) -> SqlResult<(Plan, Plan, bool)> {
         let driver = self.plan(left.rel, left.demand.clone())?;
         let Traits { narrow, correlated, ordered, probed } = driver.traits;
-        let is_same = self.depth > 0 && !(correlated || ordered || probed || left.keys.is_empty());
+        let is_same =
+            self.depth > 0 && !(correlated || ordered || probed || left.sought_by().is_empty());
         let is_few = narrow && !(is_same && driver.reads().is_empty());
         if kind == JoinKind::Inner && !is_few && self.alternatives > 0 {
             self.alternatives -= 1;
@@ -140,6 +180,6 @@ impl Planner<'_> {
         if !side.rel.is_volatile() {
             self.keep_choices(&mut plan, Rerun::Whole);
         }
-        Ok(self.shared_side(plan, &side.keys))
+        Ok(self.shared_side(plan, side.sought_by()))
     }
 }

@@ -151,6 +151,8 @@ pub(crate) struct Join {
     /// Pairs that must be equal, over a driver's row and over the other's.
     pub driver_keys: Vec<Expr>,
     pub other_keys: Vec<Expr>,
+    /// Whether each side has one key, and one of those is an array whose every element counts as a key.
+    pub by_element: bool,
     /// Whether the driver's columns come last.
     pub swapped: bool,
     /// For a left join, how many nulls stand in for a missing match.
