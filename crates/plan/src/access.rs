@@ -7,7 +7,9 @@ use std::sync::Arc;
 use tributary_schema::{
     Attachment, Catalog, Definition, Input, Scan, SortKey, Source, SourceId, SourceKind,
 };
-use tributary_value::{Comparison, Direction, Expr, Function, PatternOp, TextOp, Type, Value};
+use tributary_value::{
+    CollateOp, Comparison, Direction, Expr, Function, PatternOp, TextOp, Type, Value,
+};
 
 use crate::logic::*;
 use crate::sharing::{self, Shared};
@@ -333,6 +335,7 @@ fn range_of_pattern(condition: &Expr, stored: &Stored) -> Option<[Expr; 2]> {
         Expr::Column(var) => stored.base.texts.contains(var),
         Expr::Cast { to, .. } => matches!(to, Type::Text | Type::Varchar),
         Expr::Call(Function::Text(op), _) => matches!(op, TextOp::Lower | TextOp::Upper),
+        Expr::Call(Function::Collate(op), _) => matches!(op, CollateOp::Lower | CollateOp::Upper),
         _ => false,
     };
     let bound = |(side, is_past)| {

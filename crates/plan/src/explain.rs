@@ -4,7 +4,7 @@ use tributary_schema::{
     Cache, Catalog, Clock, Definition, Input, Matching, Operator, Ranking, Scan, SortKey, SourceId,
     SourceKind,
 };
-use tributary_value::{Expr, Function, Value};
+use tributary_value::{CollateOp, Expr, Function, Value};
 
 /// An operator or a source. Its inputs are the deeper steps that follow it.
 pub struct Explained {
@@ -235,7 +235,9 @@ fn expression(expr: &Expr, names: &[String]) -> String {
         Expr::Cast { .. } => parts[0].clone(),
         Expr::Coalesce(_) => format!("coalesce({})", parts.join(", ")),
         Expr::Case { .. } => format!("case({})", parts.join(", ")),
-        Expr::Call(Function::Collate(_), _) => format!("collated({})", parts[0]),
+        Expr::Call(Function::Collate(CollateOp::Icu | CollateOp::Letters { .. }), _) => {
+            format!("collated({})", parts[0])
+        }
         Expr::Any(..) | Expr::Array(_) | Expr::Call(..) => format!("f({})", parts.join(", ")),
     }
 }

@@ -49,7 +49,7 @@ use std::sync::Arc;
 
 use tributary_schema::{Cache, CacheId, Catalog, Query};
 use tributary_value::planning::{self, Limits};
-use tributary_value::{SqlError, SqlResult, SqlState};
+use tributary_value::{Expr, Function, SqlError, SqlResult, SqlState};
 
 pub use explain::{Explained, explain, outline};
 pub use footprint::{Excess, describe, excess};
@@ -115,10 +115,19 @@ fn add_cache(
 
 /// The catalog with `cache` made again, if that gives it another plan. The sources that both read stay.
 pub fn plan_again(catalog: &Catalog, cache: &Cache) -> SqlResult<Option<Catalog>> {
+    if catalog.doubts.planned_by == 1 && !totals_numerics(catalog, cache) {
+        return Ok(None);
+    }
     let mut next = made_again(catalog, cache)?;
     next.drop_unused_sources();
     let differs = |new: &Cache| new.plan != cache.plan || new.clock != cache.clock;
     Ok(next.cache_named(&cache.name).is_some_and(|new| differs(new)).then_some(next))
+}
+
+fn totals_numerics(catalog: &Catalog, cache: &Cache) -> bool {
+    let sources = cache.sources.iter().filter_map(|id| catalog.sources.get(id));
+    let mut terms = sources.flat_map(|source| source.definition.tally.iter().flatten());
+    terms.any(|term| term.contains(&|it| matches!(it, Expr::Call(Function::Units, _))))
 }
 
 /// The sources that only its old plan read are still there.

@@ -1,11 +1,11 @@
 //! Counts and exact sums of one table as a *tally*: running totals that the shards keep.
 //!
-//! A tally adds integers and cannot fail. So money is summed in its smallest unit, `bool_or` is two
+//! A tally adds integers and cannot fail. So money is summed in its smallest unit beside a count of its NaNs, `bool_or` is two
 //! counts, and arithmetic that may overflow is [attempted](crate::attempt) and its failures counted.
 
 use tributary_schema::{Aggregate, AggregateFunction, Matching};
 use tributary_value::resolve;
-use tributary_value::{Comparison, Expr, Function, Type, Value};
+use tributary_value::{Comparison, Expr, Function, Numeric, Type, Value};
 
 use crate::attempt::{attempt, overflow};
 use crate::logic::*;
@@ -181,7 +181,12 @@ impl Sums<'_> {
     }
 
     fn trues(&mut self, aggregate: &Aggregate) -> Expr {
-        let holds = aggregate.filter.iter().chain([&aggregate.argument]).cloned();
+        self.count_where(aggregate, aggregate.argument.clone())
+    }
+
+    /// How many of the aggregate's rows meet a condition.
+    fn count_where(&mut self, aggregate: &Aggregate, condition: Expr) -> Expr {
+        let holds = aggregate.filter.iter().cloned().chain([condition]);
         self.sum(when(Expr::all(holds), int(1), int(0)))
     }
 
@@ -199,9 +204,13 @@ impl Sums<'_> {
             (_, None) => numeric(sum),
             (_, Some(scale)) => {
                 let unit = format!("1e-{scale}").parse().expect("it is a numeric");
-                resolve::operator("*", Some(Type::Numeric), Type::Numeric)
+                let total = resolve::operator("*", Some(Type::Numeric), Type::Numeric)
                     .expect("numerics can be multiplied")
-                    .build(vec![numeric(sum), Expr::Const(Value::Numeric(unit))])
+                    .build(vec![numeric(sum), Expr::Const(Value::Numeric(unit))]);
+                let nan = Expr::Const(Value::Numeric(Numeric::NAN));
+                let nans =
+                    self.count_where(aggregate, equal(aggregate.argument.clone(), nan.clone()));
+                when(Expr::compare(Comparison::Gt, nans, int(0)), nan, total)
             }
         }
     }

@@ -13,8 +13,8 @@ use crate::{Catalog, Constraint, SourceId, TableId};
 pub const BEING_MENDED: &str =
     "a unique constraint is being checked again after a loss or an upgrade";
 
-/// Rises whenever plans that an earlier release stored may be wrong.
-pub const PLANNER: u32 = 1;
+/// Rises whenever plans that an earlier release stored may be wrong. Those of 1 leave a NaN out of a running total.
+pub const PLANNER: u32 = 2;
 
 /// That the catalog has allowed for a shard's loss.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 //!
 //! Invariant: it may find spellings where there are none, but never misses any.
 
-use tributary_value::{Expr, Function, JsonOp, TimeOp, Type, Value};
+use tributary_value::{CollateOp, Expr, Function, JsonOp, TimeOp, Type, Value};
 
 use crate::{AggregateFunction, Catalog, Rel, SubqueryKind};
 
@@ -51,6 +51,7 @@ impl Spellings {
                 Function::Math(_, ty) | Function::Attempt(_, ty) => Self::of_type(*ty, -1),
                 Function::IsDistinct | Function::Print(_) | Function::Spelling => Self::One,
                 Function::Text(_) | Function::Pattern(_) => Self::One,
+                Function::Collate(CollateOp::Lower | CollateOp::Upper) => Self::One,
                 Function::Time(TimeOp::Truncate) => Self::One,
                 Function::Json(JsonOp::Part { as_text: true } | JsonOp::GetText) => Self::One,
                 Function::NullIf | Function::Subscript => {

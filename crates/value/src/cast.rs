@@ -148,6 +148,12 @@ fn convert(value: &Value, from: Type, to: Type) -> SqlResult<Value> {
         }
         (Value::Int(value), _) if !to.is_string() => from_int(*value, from, to)?,
         (Value::Float(value), _) if !to.is_string() => from_float(value.0, from, to)?,
+        (Value::Numeric(value), _) if to.is_integer() && value.is_nan() => {
+            return Err(SqlError::new(
+                SqlState::NOT_SUPPORTED,
+                format!("cannot convert NaN to {to}"),
+            ));
+        }
         (Value::Numeric(value), _) if to.is_integer() => integer(value.to_int(), to)?,
         (Value::Date(date), Type::Timestamp | Type::Timestamptz) => {
             Value::Timestamp(datetime::date_to_timestamp(*date)?)

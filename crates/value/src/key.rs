@@ -40,6 +40,9 @@ const UUID: u8 = 0x63;
 const ARRAY: u8 = 0x64;
 const NULL_HIGH: u8 = 0x7e;
 
+/// A numeric NaN is written with no digits, and an exponent that no number has.
+const NAN_EXPONENT: i32 = i32::MAX;
+
 /// Appends one value.
 #[inline]
 pub fn write(out: &mut Vec<u8>, value: &Value, direction: Direction) {
@@ -154,7 +157,8 @@ fn write_numeric(out: &mut Vec<u8>, value: &Numeric) {
     if value.is_zero() {
         return out.push(NUMERIC_ZERO);
     }
-    let (digits, exponent) = value.scientific();
+    let (digits, exponent) =
+        if value.is_nan() { (String::new(), NAN_EXPONENT) } else { value.scientific() };
     out.push(if value.is_negative() { NUMERIC_NEGATIVE } else { NUMERIC_POSITIVE });
     let start = out.len();
     out.extend_from_slice(&(exponent ^ i32::MIN).to_be_bytes());
@@ -277,6 +281,9 @@ fn unescape(terminated: &[u8]) -> Option<Vec<u8>> {
 fn read_numeric(body: &[u8]) -> Option<Numeric> {
     let (exponent, digits) = body.split_last()?.1.split_first_chunk()?;
     let exponent = i32::from_be_bytes(*exponent) ^ i32::MIN;
+    if exponent == NAN_EXPONENT {
+        return Some(Numeric::NAN);
+    }
     format!("0.{}e{exponent}", std::str::from_utf8(digits).ok()?).parse().ok()
 }
 

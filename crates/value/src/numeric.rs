@@ -1,7 +1,7 @@
 //! Exact decimals, with the scales that PostgreSQL gives to results.
 //!
 //! Invariant: the scale of the inner decimal is the display scale, so it is never negative, and a
-//! number fits PostgreSQL's limits. There is no NaN and no infinity.
+//! number fits PostgreSQL's limits. There is no infinity. NaN equals itself, is above every number, and is what arithmetic on it gives.
 
 use std::cmp::Ordering;
 use std::fmt;
@@ -26,7 +26,7 @@ const WORD_DIGITS: usize = 19;
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
-pub struct Numeric(Arc<BigDecimal>);
+pub struct Numeric(Option<Arc<BigDecimal>>);
 
 fn overflow() -> SqlError {
     SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "value overflows numeric format")
@@ -49,41 +49,63 @@ fn weight_of_words(words: usize) -> usize {
     24 + 20 * words + words * words / 4
 }
 
+/// Cut off after `scale` digits.
+fn quotient(dividend: &BigDecimal, divisor: &BigDecimal, scale: i64) -> SqlResult<BigDecimal> {
+    if divisor.is_zero() {
+        return Err(division_by_zero());
+    }
+    let common = dividend.fractional_digit_count().max(divisor.fractional_digit_count());
+    let whole = |number: &BigDecimal, scale| number.with_scale(scale).into_bigint_and_scale().0;
+    Ok(BigDecimal::new(whole(dividend, common + scale) / whole(divisor, common), scale))
+}
+
 impl Numeric {
+    pub const NAN: Numeric = Numeric(None);
+
     /// `decimal` shown at `scale`, which must lose none of its digits.
     pub(crate) fn new(decimal: BigDecimal, scale: i64) -> SqlResult<Numeric> {
         let whole_digits = decimal.digits() as i64 - decimal.fractional_digit_count();
         if scale > MAX_SCALE || (whole_digits > MAX_WHOLE_DIGITS && !decimal.is_zero()) {
             return Err(overflow());
         }
-        Ok(Numeric(Arc::new(decimal.with_scale(scale.max(0)))))
+        Ok(Numeric::of(decimal.with_scale(scale.max(0))))
     }
 
-    pub(crate) fn decimal(&self) -> &BigDecimal {
-        &self.0
+    fn of(decimal: BigDecimal) -> Numeric {
+        Numeric(Some(Arc::new(decimal)))
+    }
+
+    /// None for NaN.
+    pub(crate) fn decimal(&self) -> Option<&BigDecimal> {
+        self.0.as_deref()
+    }
+
+    pub fn is_nan(&self) -> bool {
+        self.0.is_none()
     }
 
     /// How many digits it shows after the point.
     pub fn scale(&self) -> i64 {
-        self.0.fractional_digit_count()
+        self.decimal().map_or(0, BigDecimal::fractional_digit_count)
     }
 
     pub fn is_zero(&self) -> bool {
-        self.0.is_zero()
+        self.decimal().is_some_and(Zero::is_zero)
     }
 
     pub fn is_negative(&self) -> bool {
-        self.0.is_negative()
+        self.decimal().is_some_and(Signed::is_negative)
     }
 
     pub(crate) fn heap_size(&self) -> usize {
-        let digits = self.0.as_bigint_and_scale().0.bits().div_ceil(64) as usize * 8;
+        let bits = self.decimal().map_or(0, |it| it.as_bigint_and_scale().0.bits());
+        let digits = bits.div_ceil(64) as usize * 8;
         // Whoever holds it will print it, and `1e-16000` is short only until then.
         (size_of::<BigDecimal>() + digits).max(self.weight())
     }
 
     pub(crate) fn weight(&self) -> usize {
-        weight_of(&self.0)
+        self.decimal().map_or(weight_of_words(0), weight_of)
     }
 
     pub(crate) fn sql_cmp(&self, other: &Numeric) -> Ordering {
@@ -91,12 +113,13 @@ impl Numeric {
         if self.scale() != other.scale() {
             Rules::V7.count((self.weight() + other.weight()) as u64);
         }
-        self.0.cmp(&other.0)
+        self.is_nan().cmp(&other.is_nan()).then_with(|| self.decimal().cmp(&other.decimal()))
     }
 
-    /// The digits of its magnitude, without the point.
+    /// The digits of its magnitude, without the point. NaN has none.
     pub(crate) fn digits(&self) -> String {
-        self.0.as_bigint_and_scale().0.magnitude().to_string()
+        let digits = |it: &BigDecimal| it.as_bigint_and_scale().0.magnitude().to_string();
+        self.decimal().map(digits).unwrap_or_default()
     }
 
     /// Its magnitude as `0.digits` times ten to the exponent, without trailing zeros.
@@ -108,40 +131,43 @@ impl Numeric {
     }
 
     pub(crate) fn negate(&self) -> Numeric {
-        Numeric(Arc::new(-&*self.0))
+        self.decimal().map_or(Self::NAN, |it| Self::of(-it))
     }
 
     pub(crate) fn add(&self, other: &Numeric) -> SqlResult<Numeric> {
-        Self::new(&*self.0 + &*other.0, self.scale().max(other.scale()))
+        let (Some(a), Some(b)) = (self.decimal(), other.decimal()) else { return Ok(Self::NAN) };
+        Self::new(a + b, self.scale().max(other.scale()))
     }
 
     pub(crate) fn multiply(&self, other: &Numeric) -> SqlResult<Numeric> {
+        let (Some(a), Some(b)) = (self.decimal(), other.decimal()) else { return Ok(Self::NAN) };
         let scale = (self.scale() + other.scale()).min(MAX_SCALE);
-        Self::new((&*self.0 * &*other.0).with_scale_round(scale, RoundingMode::HalfUp), scale)
+        Self::new((a * b).with_scale_round(scale, RoundingMode::HalfUp), scale)
     }
 
     pub(crate) fn remainder(&self, other: &Numeric) -> SqlResult<Numeric> {
-        let whole = self.quotient(other, 0)?;
-        Self::new(&*self.0 - whole * &*other.0, self.scale().max(other.scale()))
+        let (Some(a), Some(b)) = (self.decimal(), other.decimal()) else { return Ok(Self::NAN) };
+        Self::new(a - quotient(a, b, 0)? * b, self.scale().max(other.scale()))
     }
 
     /// PostgreSQL picks the scale from an estimate of the quotient's size in base 10,000.
     pub(crate) fn divide(&self, other: &Numeric) -> SqlResult<Numeric> {
+        let (Some(a), Some(b)) = (self.decimal(), other.decimal()) else { return Ok(Self::NAN) };
         let ((weight, first), (other_weight, other_first)) =
             (self.leading_group(), other.leading_group());
         let weight = weight - other_weight - i64::from(first <= other_first);
         let scale = (QUOTIENT_DIGITS - 4 * weight).max(self.scale()).max(other.scale());
         let scale = scale.min(MAX_QUOTIENT_SCALE);
-        Self::new(
-            self.quotient(other, scale + 1)?.with_scale_round(scale, RoundingMode::HalfUp),
-            scale,
-        )
+        Self::rounded(quotient(a, b, scale + 1)?, scale)
     }
 
     /// Exact, and then rounded as PostgreSQL 15 does.
     pub(crate) fn power(&self, exponent: i64) -> SqlResult<Numeric> {
-        let (units, scale) = self.0.as_bigint_and_scale();
-        let size = (self.0.digits() + scale as u64).saturating_mul(exponent.unsigned_abs());
+        let Some(base) = self.decimal() else {
+            return Ok(if exponent == 0 { 1.into() } else { Self::NAN });
+        };
+        let (units, scale) = base.as_bigint_and_scale();
+        let size = (base.digits() + scale as u64).saturating_mul(exponent.unsigned_abs());
         if size > MAX_WHOLE_DIGITS as u64 {
             return Err(SqlError::unsupported("so large a power of a numeric"));
         }
@@ -150,12 +176,12 @@ impl Numeric {
             meter::make(weight_of_words(size as usize / WORD_DIGITS))?;
         }
         let units = units.pow(exponent.unsigned_abs() as u32);
-        let exact = Numeric(Arc::new(BigDecimal::new(units, scale * exponent.abs())));
+        let exact = BigDecimal::new(units, scale * exponent.abs());
         let scale = scale.clamp(QUOTIENT_DIGITS, MAX_QUOTIENT_SCALE);
         if exponent >= 0 {
-            return exact.round(scale, RoundingMode::HalfUp);
+            return Self::rounded(exact, scale);
         }
-        Self::rounded(Numeric::from(1).quotient(&exact, scale + 1)?, scale)
+        Self::rounded(quotient(&1.into(), &exact, scale + 1)?, scale)
     }
 
     /// It must not be negative.
@@ -165,7 +191,8 @@ impl Numeric {
     }
 
     pub(crate) fn sqrt_at(&self, scale: i64) -> SqlResult<Numeric> {
-        let (units, _) = self.0.with_scale(2 * (scale + 1)).into_bigint_and_scale();
+        let Some(square) = self.decimal() else { return Ok(Self::NAN) };
+        let (units, _) = square.with_scale(2 * (scale + 1)).into_bigint_and_scale();
         Self::rounded(BigDecimal::new(units.sqrt(), scale + 1), scale)
     }
 
@@ -173,19 +200,9 @@ impl Numeric {
         Self::new(decimal.with_scale_round(scale, RoundingMode::HalfUp), scale)
     }
 
-    /// The quotient, cut off after `scale` digits.
-    pub(crate) fn quotient(&self, other: &Numeric, scale: i64) -> SqlResult<BigDecimal> {
-        if other.is_zero() {
-            return Err(division_by_zero());
-        }
-        let common = self.scale().max(other.scale());
-        let whole = |number: &Numeric, scale| number.0.with_scale(scale).into_bigint_and_scale().0;
-        Ok(BigDecimal::new(whole(self, common + scale) / whole(other, common), scale))
-    }
-
     /// The position and value of its first digit in base 10,000.
     pub(crate) fn leading_group(&self) -> (i64, u32) {
-        if self.is_zero() {
+        if self.is_zero() || self.is_nan() {
             return (0, 0);
         }
         let (digits, exponent) = self.scientific();
@@ -197,14 +214,18 @@ impl Numeric {
     /// A negative `scale` rounds to tens, hundreds and so on.
     pub(crate) fn round(&self, scale: i64, mode: RoundingMode) -> SqlResult<Numeric> {
         let scale = scale.clamp(-MAX_WHOLE_DIGITS - 1, MAX_SCALE);
-        Self::new(self.0.with_scale_round(scale, mode), scale)
+        self.decimal()
+            .map_or(Ok(Self::NAN), |it| Self::new(it.with_scale_round(scale, mode), scale))
     }
 
     /// Fits it to `numeric(precision, scale)`.
     pub(crate) fn fit(&self, modifier: i32) -> SqlResult<Numeric> {
         let (precision, scale) = precision_and_scale(modifier);
         let rounded = self.round(scale, RoundingMode::HalfUp)?;
-        if rounded.is_zero() || i64::from(rounded.scientific().1) <= precision - scale {
+        if rounded.is_zero()
+            || rounded.is_nan()
+            || i64::from(rounded.scientific().1) <= precision - scale
+        {
             return Ok(rounded);
         }
         Err(SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "numeric field overflow").with_detail(format!(
@@ -215,17 +236,17 @@ impl Numeric {
 
     /// Its digits without the point, if they fit.
     pub(crate) fn units(&self) -> Option<i64> {
-        self.0.as_bigint_and_scale().0.to_i64()
+        self.decimal()?.as_bigint_and_scale().0.to_i64()
     }
 
     /// The nearest integer, if it fits.
     pub(crate) fn to_int(&self) -> Option<i64> {
-        self.0.with_scale_round(0, RoundingMode::HalfUp).to_i64()
+        self.decimal()?.with_scale_round(0, RoundingMode::HalfUp).to_i64()
     }
 
     /// `units` times ten to the minus `scale`.
     pub(crate) fn scaled(units: i128, scale: u8) -> Numeric {
-        Numeric(Arc::new(BigDecimal::new(units.into(), scale.into())))
+        Numeric::of(BigDecimal::new(units.into(), scale.into()))
     }
 }
 
@@ -243,7 +264,12 @@ impl FromStr for Numeric {
         let signed = text.trim_ascii();
         let unsigned = signed.strip_prefix(['+', '-']).unwrap_or(signed);
         if ["nan", "inf", "infinity"].iter().any(|word| unsigned.eq_ignore_ascii_case(word)) {
-            return Err(SqlError::unsupported("a numeric that is NaN or infinite"));
+            return match Rules::V10.hold() {
+                false => Err(SqlError::unsupported("a numeric that is NaN or infinite")),
+                true if signed.eq_ignore_ascii_case("nan") => Ok(Self::NAN),
+                true if unsigned.eq_ignore_ascii_case("nan") => Err(invalid()),
+                true => Err(SqlError::unsupported("an infinite numeric")),
+            };
         }
         let (mantissa, exponent) = unsigned.split_once(['e', 'E']).unwrap_or((unsigned, "0"));
         let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
@@ -270,6 +296,9 @@ impl FromStr for Numeric {
 
 impl fmt::Display for Numeric {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.is_nan() {
+            return f.write_str("NaN");
+        }
         let (digits, scale) = (self.digits(), self.scale() as usize);
         let (whole, fraction) = digits.split_at(digits.len().saturating_sub(scale));
         let sign = if self.is_negative() { "-" } else { "" };
@@ -312,7 +341,8 @@ impl PartialOrd for Numeric {
 
 impl PartialEq for Numeric {
     fn eq(&self, other: &Self) -> bool {
-        self.0.as_bigint_and_scale() == other.0.as_bigint_and_scale()
+        let parts = BigDecimal::as_bigint_and_scale;
+        self.decimal().map(parts) == other.decimal().map(parts)
     }
 }
 
@@ -320,6 +350,6 @@ impl Eq for Numeric {}
 
 impl Hash for Numeric {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        self.0.as_bigint_and_scale().hash(state);
+        self.decimal().iter().for_each(|it| it.as_bigint_and_scale().hash(state));
     }
 }

@@ -22,7 +22,7 @@ pub enum Rules {
     V8 = 8,
     /// An error says what it is about.
     V9 = 9,
-    /// Dates are read in more styles, and `to_char` has more fields.
+    /// Dates are read in more styles, `to_char` has more fields, and a numeric can be NaN.
     V10 = 10,
 }
 

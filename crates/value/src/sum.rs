@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 use crate::numeric::weight_of;
 use crate::{Interval, Numeric, Rules, SqlError, SqlResult, Type, Value, cast, meter};
 
+/// Below that of any number.
+const NAN_SCALE: i64 = -1;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Sum {
     count: i64,
@@ -21,7 +24,7 @@ enum Total {
     #[default]
     Zero,
     Int(i128),
-    /// The total, and how many values have each scale, in order of scale.
+    /// The total, and how many values have each scale, in order of scale. A NaN adds nothing, and has [`NAN_SCALE`].
     Numeric(#[serde(with = "decimal_parts")] BigDecimal, Vec<(i64, i64)>),
     /// Months, days and microseconds.
     Interval([i128; 3]),
@@ -92,9 +95,10 @@ impl Sum {
         let total = match value {
             Value::Null => return,
             Value::Int(value) => Total::Int((*value).into()),
-            Value::Numeric(value) => {
-                Total::Numeric(value.decimal().clone(), vec![(value.scale(), 1)])
-            }
+            Value::Numeric(value) => match value.decimal() {
+                Some(decimal) => Total::Numeric(decimal.clone(), vec![(value.scale(), 1)]),
+                None => Total::Numeric(0.into(), vec![(NAN_SCALE, 1)]),
+            },
             Value::Interval(value) => Total::Interval(value.parts()),
             Value::Float(value) => Total::Float(Floats::of(value.0)),
             _ => Total::Zero,
@@ -155,6 +159,9 @@ impl Sum {
     pub(crate) fn numeric(&self) -> SqlResult<Numeric> {
         match &self.total {
             Total::Int(total) => Ok(Numeric::scaled(*total, 0)),
+            Total::Numeric(_, scales) if matches!(scales[..], [(NAN_SCALE, _), ..]) => {
+                Ok(Numeric::NAN)
+            }
             Total::Numeric(total, scales) => Numeric::new(total.clone(), largest_scale(scales)),
             _ => Err(SqlError::internal("a sum of values that are not numbers")),
         }

@@ -78,6 +78,26 @@ fn a_transaction_pages_through_its_own_writes() {
 }
 
 #[test]
+fn a_numeric_nan_sorts_and_spreads_as_in_postgres() {
+    compare("nans");
+}
+
+#[test]
+fn an_icu_collation_decides_the_case_of_letters() {
+    compare("cases");
+}
+
+#[test]
+fn a_join_by_the_elements_of_an_array_pairs_rows_once() {
+    compare("elements");
+}
+
+#[test]
+fn a_unique_index_joins_texts_and_looks_into_documents() {
+    compare("claims");
+}
+
+#[test]
 fn long_lists_and_cases_keep_their_nulls_and_their_first_arms() {
     let list = Vec::from_iter((0..300).map(|at| (at * 37 % 401).to_string())).join(", ");
     let arms = String::from_iter((0..300).map(|at| format!("WHEN {} THEN {at} ", at * 37 % 211)));

@@ -287,7 +287,7 @@ fn checked_offset(amount: &Value, unit: FrameUnit, is_end: bool) -> SqlResult<i1
     let is_negative = match amount {
         Value::Int(it) => *it < 0,
         Value::Float(it) => it.0 < 0.0 || it.0.is_nan(),
-        Value::Numeric(it) => it.is_negative(),
+        Value::Numeric(it) => it.is_negative() || it.is_nan(),
         Value::Interval(_) => amount.sql_cmp(&Value::Interval(Interval::default())).is_lt(),
         _ => {
             let message = format!("frame {which} offset must not be null");

@@ -283,3 +283,32 @@ async fn a_cache_with_an_older_versions_plan_is_planned_again() {
     stage.expect("SELECT hits > 0 FROM tributary.caches WHERE name = 'top'", "t").await;
     assert_eq!(cluster.catalog().cache_named("total").unwrap().id, total, "it was right as it was");
 }
+
+#[tokio::test(start_paused = true)]
+async fn of_the_plans_that_knew_no_nan_only_those_that_total_numerics_are_made_again() {
+    let stage = Stage::new().await;
+    stage.run("CREATE TABLE sales (id int PRIMARY KEY, shop int, price numeric(9,2))").await;
+    stage.run("INSERT INTO sales VALUES (1, 1, 2.5)").await;
+    for total in ["sum", "count"] {
+        let query = format!("SELECT {total}(price) FROM sales WHERE shop = $1");
+        stage.run(&format!("CREATE CACHE by_{total} AS {query}")).await;
+    }
+    let cluster = stage.fleet.node(0).unwrap().cluster;
+    let mut older = Catalog::clone(&cluster.catalog());
+    let [sum, count] = ["by_sum", "by_count"].map(|name| older.cache_named(name).unwrap().id);
+    for id in [sum, count] {
+        Arc::make_mut(older.caches.get_mut(&id).unwrap()).plan.ranking.offset =
+            Some(tributary_value::Expr::Const(tributary_value::Value::Int(0)));
+    }
+    older.doubts.planned_by = 1;
+    cluster.swap_catalog(older.version, older).await.unwrap();
+
+    stage.run("INSERT INTO sales VALUES (2, 1, 'NaN')").await;
+    for _ in 0..20 {
+        stage.expect("SELECT sum(price) FROM sales WHERE shop = 1", "NaN").await;
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    stage.expect("SELECT hits > 0 FROM tributary.caches WHERE name = 'by_sum'", "t").await;
+    assert_ne!(cluster.catalog().cache_named("by_sum").unwrap().id, sum);
+    assert_eq!(cluster.catalog().cache_named("by_count").unwrap().id, count);
+}

@@ -275,7 +275,7 @@ pub(crate) fn check_collation(name: &[Node]) -> SqlResult<()> {
     match ast::builtin_name(name)? {
         "C" | "POSIX" | "default" | "ucs_basic" => Ok(()),
         other if other.ends_with("-x-icu") => unsupported(format_args!(
-            "the collation \"{other}\" other than on a key of a query's ORDER BY or a side of <, <=, > or >="
+            "the collation \"{other}\" other than on a sort key, a side of a comparison or of ILIKE, or beneath a lower() or upper() that is sorted, compared, stored or returned"
         )),
         other => unsupported(format_args!("the collation \"{other}\"")),
     }

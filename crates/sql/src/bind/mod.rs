@@ -52,6 +52,7 @@ pub(crate) use self::mutation::column_of;
 pub use self::noting::needs_of_query;
 use self::scope::{Clause, Level, Output, Scope};
 pub(crate) use self::select::direction;
+use self::select::{Outputs, Selection};
 use self::types::Typed;
 pub(crate) use self::types::{check_equality, type_named};
 pub use self::utility::Arguments;
@@ -250,7 +251,11 @@ impl<'a> Binder<'a> {
     }
 
     fn query(&mut self, select: &pg::SelectStmt) -> SqlResult<Query> {
-        let mut selection = self.select(select)?;
+        let selection = self.select_for(select, Outputs::Final)?;
+        self.query_of(selection)
+    }
+
+    fn query_of(&mut self, mut selection: Selection) -> SqlResult<Query> {
         self.resolve_unknowns(&mut selection.outputs)?;
         for Output { value, .. } in &mut selection.outputs {
             // Only the catalog knows how to print one.
@@ -279,7 +284,8 @@ impl<'a> Binder<'a> {
 
     /// Its SQL is left empty.
     pub(crate) fn view(&mut self, name: &str, select: &pg::SelectStmt) -> SqlResult<View> {
-        let query = self.query(select)?;
+        let selection = self.select(select)?;
+        let query = self.query_of(selection)?;
         if self.locks {
             return unsupported("FOR UPDATE in a view");
         }
@@ -299,7 +305,7 @@ impl<'a> Binder<'a> {
     /// A default before it is converted for its column, with its own type.
     pub(crate) fn unfitted_default(mut self, node: &Node) -> SqlResult<(Expr, Type)> {
         let clause = Clause::scalar("DEFAULT expressions");
-        let (value, _) = self.within(Scope::default(), clause, |binder| binder.expr(node))?;
+        let (value, _) = self.within(Scope::default(), clause, |binder| binder.collated(node))?;
         Ok((value.expr, value.ty))
     }
 
@@ -319,7 +325,8 @@ impl<'a> Binder<'a> {
     /// The same, with its type.
     pub(crate) fn over_row(&mut self, node: &Node, table: &Table) -> SqlResult<(Expr, Type)> {
         let scope = Scope::of_definition(table);
-        let (value, _) = self.within(scope, Clause::scalar("USING"), |binder| binder.expr(node))?;
+        let (value, _) =
+            self.within(scope, Clause::scalar("USING"), |binder| binder.collated(node))?;
         Ok((value.expr, value.ty))
     }
 

@@ -10,6 +10,7 @@ use tributary_value::{AmbientCall, Expr, Function, SqlResult};
 
 use super::from::Named;
 use super::scope::{Clause, Scope};
+use super::select::Outputs;
 use super::set::row_width;
 use super::subquery::Stage;
 use super::{Binder, check_depth};
@@ -130,7 +131,7 @@ impl<'a> Binder<'a> {
         returning: &pg::ReturningClause,
     ) -> SqlResult<Vec<(Field, Expr)>> {
         refuse(&[(!returning.options.is_empty(), "RETURNING WITH")])?;
-        let bind = |binder: &mut Self| binder.targets(&returning.exprs);
+        let bind = |binder: &mut Self| binder.targets(&returning.exprs, Outputs::Final);
         let (mut outputs, _) =
             self.within(target.named().scope, Clause::scalar("RETURNING"), bind)?;
         self.resolve_unknowns(&mut outputs)?;
@@ -187,7 +188,7 @@ impl<'a> Binder<'a> {
             };
             return Ok(self.within(Scope::default(), Clause::row("VALUES"), bind)?.0);
         }
-        let selection = self.select(source)?;
+        let selection = self.select_for(source, Outputs::Final)?;
         check_width(selection.outputs.len())?;
         let mut values = Vec::new();
         for (output, &column) in selection.outputs.into_iter().zip(&columns) {
@@ -432,8 +433,9 @@ impl<'a> Binder<'a> {
         else {
             return Ok(());
         };
-        let outputs =
-            self.in_clause(Clause::scalar("RETURNING"), |binder| binder.targets(&returning.exprs))?;
+        let outputs = self.in_clause(Clause::scalar("RETURNING"), |binder| {
+            binder.targets(&returning.exprs, Outputs::Final)
+        })?;
         let mut read = outputs.iter().flat_map(|output| output.value.expr.columns());
         refuse(&[(
             read.any(|column| column >= target.table.columns.len()),

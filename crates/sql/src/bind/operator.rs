@@ -56,7 +56,7 @@ impl Binder<'_> {
     }
 
     fn binary(&mut self, name: &str, left: &Node, right: &Node) -> SqlResult<Typed> {
-        let operands = self.collated_operands(name, [left, right])?;
+        let (name, operands) = self.collated_operation(name, [left, right])?;
         let signature = resolve::operator(name, Some(operands[0].ty), operands[1].ty)?;
         refuse(&[(
             signature.args.iter().any(|ty| matches!(ty, Type::Reg(_))),
@@ -198,8 +198,8 @@ impl Binder<'_> {
     }
 
     fn in_list(&mut self, subject: &Node, list: &[Node]) -> SqlResult<Expr> {
-        let mut subject = self.row(subject)?;
-        let rows = list.iter().map(|item| self.row(item)).collect::<SqlResult<Vec<_>>>()?;
+        let mut rows = self.collated_rows(subject, list)?;
+        let mut subject = rows.remove(0);
         if rows.len() > 1 {
             self.refuse_effects(rows.iter().flatten().map(|item| &item.expr))?;
         }
@@ -246,7 +246,9 @@ impl Binder<'_> {
         array: &Node,
         all: bool,
     ) -> SqlResult<Expr> {
-        let (subject, mut array) = (self.expr(subject)?, self.expr(array)?);
+        let subject =
+            if matches!(name, "=" | "<>") { self.collated(subject)? } else { self.expr(subject)? };
+        let mut array = self.expr(array)?;
         if array.ty == Type::Int2Vector {
             array.ty = array_of(Type::Int2)?;
         }

@@ -11,6 +11,7 @@ use pg_query::protobuf::{LimitOption, SetOperation, SortByDir, SortByNulls};
 use tributary_schema::{Over, Rel, SortKey};
 use tributary_value::{Comparison, Direction, Expr, Function, MathOp, SqlResult, Type, Value};
 
+use super::collation::{is_recased, key_of_output, sorts_recased};
 use super::expr::{column_name, is_named_by_subquery, is_star};
 use super::from::Named;
 use super::scope::{Clause, Output, Scope};
@@ -34,6 +35,13 @@ impl Selection {
             self.outputs.into_iter().map(|output| output.value.expr).collect(),
         )
     }
+}
+
+/// Whether a select list goes straight to a client or a table, or another query reads it.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Outputs {
+    Final,
+    Read,
 }
 
 /// The clauses that are evaluated after grouping.
@@ -86,22 +94,30 @@ pub(crate) fn direction(by: &pg::SortBy) -> SqlResult<Direction> {
 
 impl Binder<'_> {
     pub(super) fn select(&mut self, select: &pg::SelectStmt) -> SqlResult<Selection> {
+        self.select_for(select, Outputs::Read)
+    }
+
+    pub(super) fn select_for(
+        &mut self,
+        select: &pg::SelectStmt,
+        outputs: Outputs,
+    ) -> SqlResult<Selection> {
         if self.marks_padding || !self.levels.is_empty() || !self.ctes.is_empty() {
-            return self.select_once(select);
+            return self.select_once(select, outputs);
         }
         // Joins are bound before the expressions that turn out to need their marks.
         let params = self.params.clone();
-        match self.select_once(select) {
+        match self.select_once(select, outputs) {
             Err(_) if self.marks_padding => {
                 self.params = params;
                 self.ctes.clear();
-                self.select_once(select)
+                self.select_once(select, outputs)
             }
             bound => bound,
         }
     }
 
-    fn select_once(&mut self, select: &pg::SelectStmt) -> SqlResult<Selection> {
+    fn select_once(&mut self, select: &pg::SelectStmt, outputs: Outputs) -> SqlResult<Selection> {
         refuse(&[
             (select.into_clause.is_some(), "SELECT INTO"),
             (select.limit_option() == LimitOption::WithTies, "FETCH ... WITH TIES"),
@@ -123,7 +139,9 @@ impl Binder<'_> {
                 binder.lock_clauses = outer;
                 let Named { rel, scope } = from?;
                 let rel = if select.locking_clause.is_empty() { rel } else { lock::with_keys(rel) };
-                Ok(binder.within(scope, Clause::SELECT, |binder| binder.clauses(rel, select))?.0)
+                Ok(binder
+                    .within(scope, Clause::SELECT, |binder| binder.clauses(rel, select, outputs))?
+                    .0)
             }
         })
     }
@@ -139,9 +157,15 @@ impl Binder<'_> {
         Ok(self.within(scope, Clause::row("ORDER BY"), bind)?.0)
     }
 
-    fn clauses(&mut self, from: Rel, select: &pg::SelectStmt) -> SqlResult<Selection> {
+    fn clauses(
+        &mut self,
+        from: Rel,
+        select: &pg::SelectStmt,
+        outputs: Outputs,
+    ) -> SqlResult<Selection> {
         self.name_windows(&select.window_clause)?;
-        let mut tail = Tail { outputs: self.targets(&select.target_list)?, ..Tail::default() };
+        let mut tail =
+            Tail { outputs: self.targets(&select.target_list, outputs)?, ..Tail::default() };
         let mut stage = Stage::new(from);
         self.where_clause(&mut stage, select.where_clause.as_deref())?;
         if let Some(having) = &select.having_clause {
@@ -188,13 +212,16 @@ impl Binder<'_> {
         self.place_filter(stage, condition)
     }
 
-    pub(super) fn targets(&mut self, list: &[Node]) -> SqlResult<Vec<Output>> {
+    pub(super) fn targets(&mut self, list: &[Node], role: Outputs) -> SqlResult<Vec<Output>> {
         let (mut outputs, mut sets) = (Vec::new(), Vec::new());
         for target in each!(ResTarget, list) {
             let node = required(&target.val)?;
             let name = if target.name.is_empty() { column_name(node) } else { &target.name };
             self.note_target(target, node);
             match ast::kind(node)? {
+                _ if role == Outputs::Final && is_recased(node)? => {
+                    outputs.push(Output { name: name.to_owned(), value: self.collated(node)? });
+                }
                 N::FuncCall(call) => {
                     let (value, returns_set) = self.call_or_set(call).at(call.location)?;
                     sets.extend(returns_set.then_some(outputs.len()));
@@ -262,7 +289,8 @@ impl Binder<'_> {
         };
         let Some(index) = index else {
             let clause = Clause { is_key: true, ..self.level().clause };
-            let mut value = self.in_clause(clause, |binder| binder.expr(node))?;
+            let bind = if is_recased(node)? { Self::collated } else { Self::expr };
+            let mut value = self.in_clause(clause, |binder| bind(binder, node))?;
             self.resolve_unknown(&mut value)?;
             return Ok(value);
         };
@@ -283,8 +311,9 @@ impl Binder<'_> {
             };
             check_order(key.ty).at(ast::location(node))?;
             let direction = direction(by)?;
-            if order.iter().all(|earlier| earlier.expr != key.expr) {
-                order.push(SortKey { expr: key.expr, direction });
+            let expr = key_of_output(&key.expr).unwrap_or(key.expr);
+            if order.iter().all(|earlier| earlier.expr != expr) {
+                order.push(SortKey { expr, direction });
             }
         }
         Ok(order)
@@ -342,6 +371,11 @@ impl Binder<'_> {
     }
 
     fn distinct(&mut self, list: &[Node], tail: &mut Tail) -> SqlResult<()> {
+        let is_collated = |key: &SortKey| sorts_recased(&key.expr);
+        refuse(&[(
+            !list.is_empty() && tail.order.iter().any(is_collated),
+            "DISTINCT with an ORDER BY of lower() or upper() in an ICU collation",
+        )])?;
         // A plain `DISTINCT` is a list of one empty node.
         if let [Node { node: None }] = list {
             tail.distinct = true;

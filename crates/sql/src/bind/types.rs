@@ -249,7 +249,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn assigned(&mut self, node: &Node, column: &Column) -> SqlResult<Expr> {
-        let value = self.expr(node)?;
+        let value = self.collated(node)?;
         self.assign(value, column).at(ast::location(node))
     }
 }

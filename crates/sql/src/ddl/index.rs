@@ -14,7 +14,7 @@ use tributary_value::{Direction, Expr, SqlResult, Type};
 
 use super::Editor;
 use super::constraint::{check_indexable, check_unique};
-use super::index_rules::{check_class, check_immutable, check_method};
+use super::index_rules::{can_claim, check_class, check_immutable, check_method};
 use crate::ast::{self, N, Node, each, pg, required};
 use crate::bind::{Binder, check_collation, check_equality, column_name, column_of, direction};
 use crate::definition::{Viewpoint, record_index_expression, recorded_as};
@@ -134,7 +134,7 @@ impl Editor {
             let recorded = record_index_expression(&written, table, &self.catalog)?;
             self.require_utc(recorded.has_local_literal, "a unique index with a time in it")?;
             refuse(&[(
-                !recorded.bound.is_total(),
+                !can_claim(&recorded.bound, table),
                 "a unique index with an expression that can fail",
             )])?;
             SqlResult::Ok((recorded.bound, written))

@@ -2,7 +2,7 @@
 //!
 //! Invariant: if an expression of an index can fail, its table has a check of the index's name that evaluates it.
 
-use tributary_schema::{Check, IndexKey, IndexText, Sql, TableId};
+use tributary_schema::{Check, IndexKey, IndexText, Sql, Table, TableId};
 use tributary_value::CatalogCall::{QuoteIdentifier, QuoteLiteral};
 use tributary_value::{
     AmbientCall, ArrayOp, Direction, Expr, Function, JsonOp, SqlResult, TextOp, Type,
@@ -103,6 +103,30 @@ fn may_fail(expr: &Expr) -> bool {
         !alone.is_total()
             && !matches!(node, Expr::Call(Function::Json(JsonOp::Get | JsonOp::GetText), _))
     })
+}
+
+/// Whether a unique index of `table` may have it: it is total, but for joining a few texts and taking parts of a `jsonb`.
+/// A claim's length is checked only once it has been made.
+pub(super) fn can_claim(expr: &Expr, table: &Table) -> bool {
+    let part = Function::Json(JsonOp::Part { as_text: false });
+    let is_part = |args: &[Expr]| match args {
+        [Expr::Column(at), Expr::Const(_)] => table.columns[*at].ty == Type::Jsonb,
+        [Expr::Call(function, _), Expr::Const(_)] => *function == part,
+        _ => false,
+    };
+    let as_costly = expr.clone().transform(&mut |node| match node {
+        Expr::Call(Function::Json(op @ (JsonOp::Get | JsonOp::GetText)), args)
+            if is_part(&args) =>
+        {
+            Expr::Call(Function::Json(JsonOp::Part { as_text: op == JsonOp::GetText }), args)
+        }
+        Expr::Call(Function::Text(TextOp::Append), sides) => {
+            let pieces = |side| if let Expr::Array(pieces) = side { pieces } else { vec![side] };
+            Expr::Array(sides.into_iter().flat_map(pieces).collect())
+        }
+        other => other,
+    });
+    as_costly.is_total()
 }
 
 impl Editor {

@@ -193,7 +193,8 @@ fn to_json(value: &Value, ty: Type) -> String {
     match value {
         Value::Null => "null".into(),
         Value::Bool(value) => value.to_string(),
-        Value::Int(_) | Value::Numeric(_) if ty != Type::Oid => text(),
+        Value::Int(_) if ty != Type::Oid => text(),
+        Value::Numeric(number) if !number.is_nan() => text(),
         Value::Float(float) if float.0.is_finite() => text(),
         Value::Text(_) if matches!(ty, Type::Json | Type::Jsonb) => text(),
         Value::Timestamp(_) => json::quote(&text().replacen(' ', "T", 1).replace("+00", "+00:00")),

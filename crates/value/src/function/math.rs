@@ -171,6 +171,7 @@ impl MathOp {
         match self {
             Negate => Ok(a.negate()),
             Abs => Ok(if a.is_negative() { a.negate() } else { a.clone() }),
+            Sign if a.is_nan() => Ok(Numeric::NAN),
             Sign => Ok((a.sql_cmp(&0.into()) as i64).into()),
             Round => a.round(scale, RoundingMode::HalfUp),
             Trunc => a.round(scale, RoundingMode::Down),
@@ -195,6 +196,8 @@ fn with_portable_nan(result: f64, operands: [f64; 2]) -> f64 {
 fn numeric_power(base: &Numeric, exponent: &Numeric) -> SqlResult<Numeric> {
     let whole = exponent.to_int().filter(|whole| exponent.sql_cmp(&(*whole).into()).is_eq());
     match whole {
+        None if exponent.is_nan() && base.sql_cmp(&1.into()).is_eq() => Ok(1.into()),
+        None if exponent.is_nan() || base.is_nan() => Ok(Numeric::NAN),
         _ if base.is_zero() && exponent.is_negative() => Err(undefined_power()),
         Some(exponent) => base.power(exponent),
         None if base.is_negative() => Err(undefined_power()),

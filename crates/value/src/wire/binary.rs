@@ -12,7 +12,8 @@ use crate::{Interval, Numeric, SqlError, SqlResult, SqlState, Type, Value, datet
 const JSONB_VERSION: u8 = 1;
 const NUMERIC_NEGATIVE: u16 = 0x4000;
 const NUMERIC_MOST_SCALE: u16 = 0x3fff;
-const NUMERIC_SPECIAL: u16 = 0xc000;
+const NUMERIC_NAN: u16 = 0xc000;
+const NUMERIC_INFINITIES: [u16; 2] = [0xd000, 0xf000];
 
 /// Null writes nothing.
 #[inline]
@@ -56,7 +57,7 @@ pub fn write(out: &mut impl Buffer, value: &Value, ty: Type) {
 /// Digits in base 10,000, aligned at the point.
 fn write_numeric(out: &mut impl Buffer, value: &Numeric) {
     let mut digits = Vec::new();
-    if !value.is_zero() {
+    if !value.is_zero() && !value.is_nan() {
         let (significant, exponent) = value.scientific();
         digits.resize((-exponent).rem_euclid(4) as usize, b'0');
         digits.extend_from_slice(significant.as_bytes());
@@ -64,7 +65,8 @@ fn write_numeric(out: &mut impl Buffer, value: &Numeric) {
     }
     out.put_u16((digits.len() / 4) as u16);
     out.put_i16(value.leading_group().0 as i16);
-    out.put_u16(if value.is_negative() { NUMERIC_NEGATIVE } else { 0 });
+    let sign = if value.is_negative() { NUMERIC_NEGATIVE } else { 0 };
+    out.put_u16(if value.is_nan() { NUMERIC_NAN } else { sign });
     out.put_u16(value.scale() as u16);
     for group in digits.chunks(4) {
         out.put_u16(group.iter().fold(0, |high, digit| high * 10 + u16::from(digit - b'0')));
@@ -151,7 +153,10 @@ fn read_numeric(mut bytes: &[u8]) -> SqlResult<Numeric> {
         _ if scale > NUMERIC_MOST_SCALE => return Err(malformed(Type::Numeric)),
         0 => "",
         NUMERIC_NEGATIVE => "-",
-        NUMERIC_SPECIAL.. => return "NaN".parse(),
+        NUMERIC_NAN if (count, weight, bytes.len()) == (0, 0, 0) => return "NaN".parse(),
+        // PostgreSQL 13 takes some of those for zero.
+        NUMERIC_NAN => return Err(SqlError::unsupported("a NaN with digits or a weight")),
+        _ if NUMERIC_INFINITIES.contains(&sign) => return "Infinity".parse(),
         _ => return Err(malformed(Type::Numeric)),
     };
     let digits: String =

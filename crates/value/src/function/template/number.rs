@@ -96,7 +96,7 @@ pub fn write(value: &Value, digits: Option<u8>, text: &str) -> SqlResult<Value> 
     let round = |number: &Numeric| number.round(places as i64, RoundingMode::HalfUp);
     let printed = match value {
         Value::Int(number) => round(&Numeric::from(*number))?.to_string(),
-        Value::Numeric(number) => round(number)?.to_string(),
+        Value::Numeric(number) if !number.is_nan() => round(number)?.to_string(),
         Value::Float(number) => {
             let width = format!("{:.0}", number.0.abs()).len() + places;
             let fits = number.0.is_finite() && digits.is_some_and(|most| width <= most.into());
