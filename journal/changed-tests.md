@@ -221,7 +221,7 @@ Each verdict is by another than the change's author, unless it says otherwise.
 | test | change | verdict |
 | --- | --- | --- |
 | every fault run | It has no overtime, as on `8c35c5ac`. | The floor on throughput is back. In two runs of CI no sound run had needed overtime. The nearest count was 1.9 times what is demanded. |
-| the shard's model | A prepare may run beside a lock's holder if both are in line. | As strict. The histories without lines assert what they did. A follower is judged on its holders' rows, and may log no refusal. |
+| the shard's model | A prepare may run beside a lock's holder if both are in line. | The histories without lines assert what they did. A follower is judged on its holders' rows, and may log no refusal. But its own vote was trusted for whom it follows. The model now notes the holders itself, so it is as strict. |
 | `automatic_caches_rest_while_they_lose_…` | It times its query warm, and makes three updates for each read. | It asserts the same, of caches that lose by more. So it would miss a small loss, which no promise covers. |
 | `catches_a_direct_fill_that_lags` | Its old workload is back beside the new, for 25 s where it had 8. | It again shows that small caches meet that bug, though not that 8 s are enough. |
 | two in `volumes.rs`, beside a hung store | They write until the node has said why and its probe fails. They stopped at the probe. | The same is demanded. A lease that lapsed for a moment ended the writes too soon, in 2 of 17 runs on a busy machine. |
