@@ -168,3 +168,25 @@ The worst run waited longest for its host, which is a likely cause and not a pro
 
 **A regression is not ruled out.** [Deleting cells](deleting-cells.md) was slower in all five of its own pairs, on a crowded machine, and the profile is now also trained on transactions and on following.
 Next, time `e17cd425` against this build, without profiles and then with.
+
+Without profiles, in turn and three times each, `e17cd425` took 26.5, 22.8 and 23.3 µs for a read at saturation, and this build 22.5, 23.2 and 25.5. So no regression shows, though one of under 5% could hide.
+
+## Beside the rivals and the floor
+
+**All on one machine, in turn, the number was 1.27 times `8c35c5ac`, 7.4 times PostgreSQL, and 45% of the floor.** Each build had the profile that was trained on its code.
+The command was `tributary bench --generator-cores 14 --duration 15 --check-keys 3000`. The floor is a prototype that does as little as it can for right answers, with no replicas. It had one core, and half the data.
+
+| reads/s for each core | first round | second | third | write p99, ms | peak, MiB |
+| --- | --- | --- | --- | --- | --- |
+| `1ebdde83` | 30,628 | 23,150 | 35,869 | 14 to 21 | 1,602 to 1,629 |
+| `8c35c5ac` | 26,070 | 24,179 | 20,423 | 20 to 27 | 1,834 to 1,848 |
+| the floor | 86,607 | 50,160 | 67,634 | 8 to 9 | 934 |
+| PostgreSQL | 4,303 | 4,138 | 2,917 | 5 to 7 | 1,626 to 1,643 |
+| PostgreSQL with Redis | 3,876 | failed | failed | 6 | 1,651 |
+
+Only the run with Redis had stale or wrong answers: 683 and 13.
+
+**Rare stalls decide these runs.** Our worst ended with a p99 of 1.3 ms and over two cores only polling, after the search had failed at higher rates. The floor's own runs differ by 1.7 times, at a p99 under 1.4 ms, so the machine has stalls of its own.
+
+The two failed runs ended with `cannot connect: no answer for 5s`, as [one did before](rivals.md). The final check began its work on each thread while that thread was still connecting, and this rival takes the most round trips to connect.
+It now connects first. *That cause is reasoned, and was not reproduced.*

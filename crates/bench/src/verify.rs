@@ -77,9 +77,12 @@ async fn run(
         let (target, model, work) = (target.clone(), model.clone(), work.clone());
         spawn_local_thread(None, async move || {
             let findings = RefCell::new(Sample::default());
-            let check_some = async || {
-                let nodes = 0..target.sql.len();
-                let links = try_join_all(nodes.map(|node| Link::open_any(&target, node))).await?;
+            // A check can keep the thread for long, and connecting has a time limit, so that comes first.
+            let nodes = 0..target.sql.len();
+            let open = |_| try_join_all(nodes.clone().map(|node| Link::open_any(&target, node)));
+            let sets =
+                try_join_all((0..CONNECTIONS_PER_THREAD.div_ceil(nodes.end)).map(open)).await?;
+            let check_some = async |links: Vec<Link>| {
                 let check_in_turn = async || {
                     while let Some(check) = work.0.get(work.1.fetch_add(1, Relaxed)) {
                         if let Some(complaint) = check.run(&links, &model, deadline).await? {
@@ -90,8 +93,7 @@ async fn run(
                 };
                 try_join_all(links.iter().map(|_| check_in_turn())).await
             };
-            let tasks = CONNECTIONS_PER_THREAD.div_ceil(target.sql.len());
-            try_join_all((0..tasks).map(|_| check_some())).await?;
+            try_join_all(sets.into_iter().map(check_some)).await?;
             Ok(findings.into_inner())
         })
     });
