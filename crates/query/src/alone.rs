@@ -12,7 +12,7 @@ mod waiting;
 
 use std::sync::Arc;
 
-use tokio::time::timeout_at;
+use tokio::time::{Instant, timeout_at};
 use tributary_epoch::Epoch;
 use tributary_schema::{Catalog, TableMode};
 use tributary_shard::{Commit, Held, Op, WriteError, Written};
@@ -22,7 +22,7 @@ use self::blind::Blind;
 use crate::ambient::{Ambience, Draws, Tape};
 use crate::cut::Cut;
 use crate::engine::{failed_op, is_outdated, serialization_failure};
-use crate::tables::{Later, Overlay, Stored};
+use crate::tables::{Later, Overlay, Stored, has_outlasted};
 use crate::transaction::breaks_constraint;
 use crate::write::{Assurance, Deferrals, Draft, Pieces, did_not_fit, too_large};
 use crate::{Affected, Context, Engine, Isolation, Outcome, PreparedWrite, Transaction};
@@ -198,7 +198,7 @@ impl Engine {
             false => Cut::new(self.cluster(), epoch),
         };
         let ambience = Ambience::new(self, context, now.clone(), std::mem::take(tape));
-        let tables = ([&stored as _; 2], &Overlay::default());
+        let (tables, began) = (([&stored as _; 2], &Overlay::default()), Instant::now());
         let draft = ambience.draft(write, params, tables, Assurance::FromReplies).await;
         *tape = ambience.into_tape();
         // One that searches has had its table from the start.
@@ -207,6 +207,14 @@ impl Engine {
         let Draft { mut ops, counted, searched_parents, is_unchecked, .. } = match draft {
             Ok(draft)
                 if draft.ops.len() > self.cluster().naming().spooled
+                    && write.in_pieces(&Deferrals::default(), true).is_some() =>
+            {
+                return Tried::Done(Outcome::at(epoch, Err(too_large())));
+            }
+            // In pieces it reads frozen tables.
+            Err(error)
+                if has_outlasted(&error, began)
+                    && write.searches()
                     && write.in_pieces(&Deferrals::default(), true).is_some() =>
             {
                 return Tried::Done(Outcome::at(epoch, Err(too_large())));

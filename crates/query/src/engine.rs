@@ -17,7 +17,7 @@ use crate::digest::Digester;
 use crate::exec::Shortlists;
 use crate::locks::{Locks, Moves};
 use crate::orderings::Requested;
-use crate::tables::{Overlaid, Overlay, ReadCounters, Stored, Tables};
+use crate::tables::{Lingering, Outlasted, Overlaid, Overlay, ReadCounters, Stored, Tables};
 use crate::write::{Assurance, Draft, Enforcer, Schedule, Size, Views};
 use crate::{Deadline, Environment, Isolation, Outlet, PreparedWrite, SessionState, plan};
 
@@ -128,8 +128,20 @@ impl Engine {
         params: &[Value],
         context: &mut Context<'_>,
     ) -> SqlResult<Vec<Row>> {
-        let tables = self.stored(context.catalog, context.epoch);
-        self.ambience(context).query(&query.rel, params, &tables).await
+        let (catalog, lingering) = (context.catalog, Lingering::new(&query.rel, context));
+        let tables = Stored { lingering: Some(&lingering), ..self.stored(catalog, context.epoch) };
+        let ambience = self.ambience(context);
+        let error = match ambience.query(&query.rel, params, &tables).await {
+            Ok(rows) => return Ok(rows),
+            Err(error) => error,
+        };
+        let again = async {
+            let frozen = lingering.rescue(&error).await.ok_or(error)?;
+            let tables =
+                Outlasted { frozen, newest: self.stored(catalog, self.cluster().newest()) };
+            ambience.query(&query.rel, params, &tables).await
+        };
+        Box::pin(again).await
     }
 
     /// The same for `COPY … TO`, which hands over its rows as they come, however long that takes.
@@ -218,7 +230,15 @@ impl Engine {
     }
 
     pub(crate) fn stored<'a>(&'a self, catalog: &'a Catalog, epoch: Epoch) -> Stored<'a> {
-        Stored { engine: self, catalog, epoch, drifting: false, frozen: None, later: None }
+        Stored {
+            engine: self,
+            catalog,
+            epoch,
+            drifting: false,
+            frozen: None,
+            later: None,
+            lingering: None,
+        }
     }
 
     pub(crate) fn host(&self) -> &Host {

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{OnceCell, oneshot};
 use tributary_epoch::Epoch;
-use tributary_schema::{Catalog, TableId};
+use tributary_schema::TableId;
 use tributary_shard::{Purpose, Snapshot};
 use tributary_value::{AmbientCall, SqlError, SqlResult, key, row};
 
@@ -44,9 +44,8 @@ impl Frozen {
         Self { engine: engine.clone(), epoch, tables, purpose, lease: OnceCell::new() }
     }
 
-    /// For a transaction that may go on reading for long, and has not asked for it.
-    pub fn for_transaction(engine: &Engine, epoch: Epoch, catalog: &Catalog) -> Self {
-        let (tables, purpose) = (catalog.tables.keys().copied().collect(), Purpose::Transaction);
+    /// For a transaction or a query that may go on reading for long, and has not asked for it.
+    pub fn unasked(engine: &Engine, epoch: Epoch, tables: Vec<TableId>, purpose: Purpose) -> Self {
         Self { engine: engine.clone(), epoch, tables, purpose, lease: OnceCell::new() }
     }
 

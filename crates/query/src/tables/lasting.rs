@@ -1,43 +1,102 @@
-//! Keeps a transaction's snapshot readable after the shards have forgotten its epoch, or have split.
+//! Keeps the epoch of a transaction or a long query readable after the shards have forgotten it, or have split.
 //!
-//! Most transactions end long before that, and cost nothing. For any other, every table is [frozen](Frozen).
+//! Most end long before that, and cost nothing. For any other, the tables are [frozen](Frozen).
 //! Indexes are not, so a query reads frozen tables only once it has failed without them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
+use tokio::time::{Instant, sleep_until};
 use tributary_epoch::Epoch;
-use tributary_schema::{Blob, Catalog, Ordering, SourceId, Table};
-use tributary_shard::{KeyRange, ReadError};
-use tributary_value::{Row, SqlResult, key, meter};
+use tributary_schema::{Blob, Catalog, Ordering, Rel, SourceId, Table, TableId};
+use tributary_shard::{KeyRange, Purpose, ReadError};
+use tributary_value::{Row, SqlError, SqlResult, key, meter};
 
 use super::stored::exposed_stream;
 use super::{Batches, Frozen, KeyOrder, Listed, Page, Pages, Selection, Stored, Tables};
-use crate::Engine;
 use crate::plan::IndexOrder;
+use crate::{Context, Engine};
 
 /// A snapshot is frozen at this age, which is a fraction of what the shards remember.
 const FROZEN_AFTER: Duration = Duration::from_secs(1);
+/// A query that reads by key this often may be one of many steps. Most make fewer, and need no timer.
+const MANY_READS: u32 = 8;
 
 pub(crate) struct Lasting {
     engine: Engine,
     epoch: Epoch,
     catalog: Arc<Catalog>,
+    /// Those of one query. A transaction may read any.
+    tables: Option<Vec<TableId>>,
     frozen: OnceLock<Arc<Frozen>>,
+}
+
+/// Has one query's epoch last, once the query shows that it may take long.
+pub(crate) struct Lingering<'a> {
+    rel: &'a Rel,
+    /// Of its statement. One that has had to start again is frozen the sooner.
+    began: Instant,
+    reads: AtomicU32,
+    lasting: OnceLock<Arc<Lasting>>,
+}
+
+/// Whether a statement that began to read at that time has failed only for taking long, and so would again.
+pub(crate) fn has_outlasted(error: &SqlError, began: Instant) -> bool {
+    began.elapsed() > FROZEN_AFTER && *error == ReadError::TooOld.into()
+}
+
+impl<'a> Lingering<'a> {
+    pub fn new(rel: &'a Rel, context: &Context<'_>) -> Self {
+        Self { rel, began: context.deadline.began(), reads: 0.into(), lasting: OnceLock::new() }
+    }
+
+    pub(super) fn note_lookup(&self, stored: &Stored) {
+        if self.reads.fetch_add(1, Relaxed) == MANY_READS {
+            self.note_scan(stored);
+        }
+    }
+
+    pub(super) fn note_scan(&self, &Stored { engine, catalog, epoch, .. }: &Stored) {
+        self.lasting.get_or_init(|| {
+            let mut tables = self.rel.tables();
+            let uniques =
+                tables.iter().flat_map(|id| catalog.tables.get(id)).flat_map(|it| &it.uniques);
+            tables.extend(Vec::from_iter(uniques.map(|it| it.claims)));
+            Lasting::until(engine, epoch, Some(tables), self.began + FROZEN_AFTER)
+        });
+    }
+
+    /// The tables with which the query can start again at its epoch, if it has failed because that is forgotten.
+    pub async fn rescue(&self, error: &SqlError) -> Option<&Frozen> {
+        let frozen = self.lasting.get()?.frozen.get()?;
+        let is_saved = *error == ReadError::TooOld.into() && frozen.snapshot().await.is_ok();
+        is_saved.then_some(frozen)
+    }
 }
 
 impl Lasting {
     /// For a snapshot that has just been taken.
     pub fn new(engine: &Engine, epoch: Epoch) -> Arc<Self> {
+        Self::until(engine, epoch, None, Instant::now() + FROZEN_AFTER)
+    }
+
+    /// It is frozen when that is `due`, unless it has been dropped.
+    fn until(
+        engine: &Engine,
+        epoch: Epoch,
+        tables: Option<Vec<TableId>>,
+        due: Instant,
+    ) -> Arc<Self> {
         let (catalog, frozen) = (engine.cluster().catalog(), OnceLock::new());
-        let lasting = Arc::new(Self { engine: engine.clone(), epoch, catalog, frozen });
+        let lasting = Arc::new(Self { engine: engine.clone(), epoch, catalog, tables, frozen });
         let weak = Arc::downgrade(&lasting);
         engine.host().spawn(async move {
-            tokio::time::sleep(FROZEN_AFTER).await;
+            sleep_until(due).await;
             if let Some(lasting) = weak.upgrade() {
                 // A read that needs it tries again, and says why it cannot be had.
                 _ = lasting.freeze().snapshot().await;
@@ -47,8 +106,13 @@ impl Lasting {
     }
 
     pub fn freeze(&self) -> &Arc<Frozen> {
-        self.frozen
-            .get_or_init(|| Frozen::for_transaction(&self.engine, self.epoch, &self.catalog).into())
+        self.frozen.get_or_init(|| {
+            let (tables, purpose) = match &self.tables {
+                Some(tables) => (tables.clone(), Purpose::Query),
+                None => (self.catalog.tables.keys().copied().collect(), Purpose::Transaction),
+            };
+            Frozen::unasked(&self.engine, self.epoch, tables, purpose).into()
+        })
     }
 
     /// If the replicas hold it.
@@ -123,7 +187,8 @@ impl Tables for Outlasted<'_> {
     }
 
     fn size<'a>(&'a self, table: &'a Arc<Table>) -> BoxFuture<'a, SqlResult<usize>> {
-        self.newest.size(table)
+        let epoch = self.newest.engine.cluster().newest();
+        async move { Stored { epoch, ..self.newest }.size(table).await }.boxed()
     }
 
     fn has_index(&self, _: SourceId) -> bool {

@@ -18,7 +18,7 @@ use std::sync::Arc;
 pub(crate) use frozen::Frozen;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
-pub(crate) use lasting::{Lasting, Outlasted};
+pub(crate) use lasting::{Lasting, Lingering, Outlasted, has_outlasted};
 pub use memory::MemoryTables;
 pub(crate) use overlay::{Edit, Overlaid, Overlay, spooled};
 use rustc_hash::FxHashSet;

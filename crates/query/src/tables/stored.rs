@@ -22,7 +22,7 @@ use tributary_schema::{
 use tributary_shard::{KeyRange, ReadClass, ReadError};
 use tributary_value::{Expr, Row, Scope, SqlError, SqlResult, SqlState, Value, meter, panics, row};
 
-use super::{Batches, Frozen, KeyOrder, Listed, Page, Pages, Selection, Tables};
+use super::{Batches, Frozen, KeyOrder, Lingering, Listed, Page, Pages, Selection, Tables};
 use crate::Engine;
 use crate::plan::IndexOrder;
 
@@ -43,6 +43,8 @@ pub(crate) struct Stored<'a> {
     pub frozen: Option<&'a Frozen>,
     /// If reads may go on at a later epoch.
     pub later: Option<&'a Later>,
+    /// If its reader can start again with frozen tables.
+    pub lingering: Option<&'a Lingering<'a>>,
 }
 
 /// The epoch that reads have moved on to, if any: that of a lock, or a newer one than the shards have
@@ -96,6 +98,7 @@ impl Stored<'_> {
     }
 
     fn count(&self, windows: &[Window]) {
+        self.lingering.inspect(|it| it.note_lookup(self));
         self.engine
             .read_counters()
             .rows
@@ -204,6 +207,7 @@ impl Tables for Stored<'_> {
         if let Some(frozen) = self.frozen.filter(|frozen| frozen.has(selection.table.id)) {
             return exposed_stream(frozen.scan(selection, None));
         }
+        self.lingering.inspect(|it| it.note_scan(self));
         let kept = if selection.is_fit_to_send() { None } else { selection.take_filter() };
         let state = (
             self.engine.shards().scan(selection.definition(ORDER), self.current()),

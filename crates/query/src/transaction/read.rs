@@ -14,7 +14,7 @@ use super::{Isolation, Transaction};
 use crate::ambient::{Ambience, Tape};
 use crate::locks::{Leash, Locking, Locks, reads_unlocked_rows};
 use crate::plan::may_stop_among_ties;
-use crate::tables::{Frozen, Outlasted, Overlaid, Stored, Tables, Witness};
+use crate::tables::{Frozen, Lingering, Outlasted, Overlaid, Stored, Tables, Witness};
 use crate::{Context, Outlet};
 
 /// How many cached reads a transaction remembers, and the largest key. Others go to the tables.
@@ -25,7 +25,8 @@ const MAX_CACHED_KEY_BYTES: usize = 64 << 10;
 /// How a query reads the stored tables.
 #[derive(Clone, Copy)]
 enum Way<'a> {
-    Plain,
+    /// With what may keep its epoch, unless its transaction does that.
+    Plain(Option<&'a Lingering<'a>>),
     Export(&'a Outlet, &'a Frozen),
     /// The shards have forgotten its snapshot.
     Outlasted(&'a Frozen),
@@ -97,7 +98,9 @@ impl Transaction {
         let (mut epoch, mut tape, rel) = (self.epoch(context.epoch), Tape::default(), &query.rel);
         let held = (locks || rel.calls(AmbientCall::is_advisory)).then(|| self.locks(context));
         let lasting = self.lasting.clone().filter(|_| !locks);
-        let (mut way, mut leash) = (Way::Plain, Leash::Any);
+        let lingering =
+            (held.is_none() && !self.has_snapshot()).then(|| Lingering::new(rel, context));
+        let (mut way, mut leash) = (Way::Plain(lingering.as_ref()), Leash::Any);
         let rows = loop {
             match self
                 .query(
@@ -110,10 +113,13 @@ impl Transaction {
                 .await
             {
                 (Err(error), _)
-                    if let (Way::Plain, Some(lasting)) = (way, &lasting)
+                    if let (Way::Plain(_), Some(lasting)) = (way, &lasting)
                         && error == ReadError::TooOld.into() =>
                 {
                     way = Way::Outlasted(lasting.freeze());
+                }
+                (Err(error), None) if let Way::Plain(Some(lingering)) = way => {
+                    way = Way::Outlasted(Box::pin(lingering.rescue(&error)).await.ok_or(error)?);
                 }
                 (_, Some(_)) if is_pinned => return Err(ReadError::TooOld.into()),
                 (_, Some(again)) => (epoch, leash) = again,
@@ -187,7 +193,8 @@ impl Transaction {
             Way::Outlasted(frozen) => {
                 &Outlasted { frozen, newest: at(self.engine.cluster().newest()) }
             }
-            _ => &Stored { frozen, ..at(epoch) },
+            Way::Plain(lingering) => &Stored { frozen, lingering, ..at(epoch) },
+            Way::Export(..) => &Stored { frozen, ..at(epoch) },
         };
         let is_witnessed = self.has_snapshot() && (!self.read_only || !self.steps.is_empty());
         let witness = Witness::new(stored, self.checks_searches(), &mut self.read);

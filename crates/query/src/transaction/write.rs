@@ -2,6 +2,7 @@
 //!
 //! Invariant: a statement that fails adds no step. Its locks stay until its savepoint is rolled back.
 
+use tokio::time::Instant;
 use tributary_epoch::Epoch;
 use tributary_schema::{TableId, TableMode};
 use tributary_shard::{LockMark, LockName};
@@ -11,8 +12,8 @@ use super::{Isolation, Transaction};
 use crate::ambient::{Ambience, Tape};
 use crate::cut::Cut;
 use crate::locks::{Leash, Locking};
-use crate::tables::{Evidence, Tables, Witness};
-use crate::write::{Assurance, Draft, Schedule, did_not_fit};
+use crate::tables::{Evidence, Tables, Witness, has_outlasted};
+use crate::write::{Assurance, Draft, Schedule, did_not_fit, too_large};
 use crate::{Affected, Context, PreparedWrite};
 
 /// Foreign keys lead a statement to its children in no one order, so two can deadlock. Then one gives up its own
@@ -203,7 +204,19 @@ impl Transaction {
         };
         let mut leash = Leash::Any;
         let draft = loop {
+            let began = Instant::now();
             match self.draft_at(work, tape, (epoch, leash), context).await {
+                // It has waited for nobody, and would be as slow again. In pieces it reads frozen tables.
+                (Err(error), _)
+                    if let Work::Write(write, _) = work
+                        && has_outlasted(&error, began)
+                        && leash == Leash::Any
+                        && !locker.has_waited()
+                        && write.searches()
+                        && self.in_pieces(write).is_some() =>
+                {
+                    break Err(too_large());
+                }
                 (Err(error), _) if leash == Leash::Any && gives_way(&error) => {
                     locker.give_way_to(mark).await
                 }

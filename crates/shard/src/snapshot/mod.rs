@@ -63,6 +63,7 @@ pub enum Purpose {
     /// With a hash of the role's name.
     Export(u32),
     Transaction,
+    Query,
 }
 
 impl Purpose {
@@ -72,6 +73,7 @@ impl Purpose {
             Purpose::Backup => (4, "backups"),
             Purpose::Export(_) => (64, "exports of this role"),
             Purpose::Transaction => (32, "long transactions"),
+            Purpose::Query => (32, "long queries"),
         }
     }
 

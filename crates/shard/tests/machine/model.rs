@@ -14,6 +14,8 @@ pub type Tables = BTreeMap<(TableId, Row), Row>;
 /// By key and place.
 pub type Entries = BTreeMap<Bytes, BTreeMap<Bytes, Bytes>>;
 
+pub const TABLES: [TableId; 3] = [TableId(1), TableId(2), TableId(3)];
+
 /// How a write fails, without the words.
 #[derive(Debug, PartialEq)]
 pub enum Failed {
@@ -220,4 +222,22 @@ pub fn roll(entries: &mut Entries, definition: &Definition, key: &Bytes, changes
         places.extend(row.map(|row| (change.place.clone(), row)));
     }
     entries.retain(|_, places| !places.is_empty());
+}
+
+/// Its pages, however small, have each row of `tables` once.
+pub fn check_frozen(frozen: &Frozen, tables: &Tables) {
+    for (table, bytes) in TABLES.into_iter().zip([1, 100, usize::MAX]) {
+        if frozen.gone().contains(&table) {
+            continue;
+        }
+        let (mut rows, mut from) = (Vec::new(), Some(Bytes::new()));
+        while let Some(start) = from {
+            let page = frozen.page((table, &[]), Some(&start), bytes).unwrap();
+            rows.extend(page.rows.iter().map(|it| row::decode(it).unwrap()));
+            from = page.next;
+        }
+        rows.sort();
+        let expected = tables.iter().filter(|((of, _), _)| *of == table).map(|(_, row)| row);
+        assert_eq!(Vec::from_iter(&rows), Vec::from_iter(expected));
+    }
 }

@@ -43,6 +43,8 @@ struct Open {
     is_in_line: bool,
     /// As its vote has them.
     after: Vec<TransactionId>,
+    /// The holders of its locks when it ran, as the model has them.
+    passed: Vec<TransactionId>,
     diff: Diff,
     /// Known once the cut has passed the prepare.
     digest: Option<Digest>,
@@ -85,6 +87,8 @@ pub struct World {
     aborted: BTreeSet<TransactionId>,
     /// How many prepares have followed another.
     followers: usize,
+    /// By era. They are read at the end, when the replica has long forgotten them.
+    frozen: BTreeMap<usize, Frozen>,
 }
 
 fn diff(old: &Tables, new: &Tables) -> Diff {
@@ -141,6 +145,7 @@ impl World {
             has_lines: naming.round == 2,
             aborted: BTreeSet::new(),
             followers: 0,
+            frozen: BTreeMap::new(),
         }
     }
 
@@ -178,6 +183,7 @@ impl World {
         self.twin.end_turn();
         assert_eq!(self.replica.snapshot(), self.twin.snapshot());
         assert_eq!(self.replica.reader.status(), self.twin.reader.status());
+        self.frozen.iter().for_each(|(at, it)| model::check_frozen(it, &self.eras[*at].tables));
         self.followers
     }
 
@@ -229,18 +235,18 @@ impl World {
         a == b || all.any(|it| self.reads(it, a) && self.reads(it, b))
     }
 
+    fn blocks(&self, open: &Open, ops: &[Op]) -> bool {
+        let meets = |op: &Op| {
+            let hash = op.shard_hash(&self.catalog.tables[&op.table]);
+            let bars = |it: &(TableId, _)| it.1 == hash && self.are_joined(it.0, op.table);
+            open.locks.contains(&hash) && open.shares.as_ref().is_none_or(|it| it.iter().any(bars))
+        };
+        open.locks.contains(&None) || self.hashes(ops).contains(&None) || ops.iter().any(meets)
+    }
+
     /// Checks a result, and returns what the write does to the tables.
     fn judge(&self, ops: &[Op], result: &WriteResult, is_in_line: bool) -> Option<Diff> {
-        let hashes = self.hashes(ops);
-        let blocks = |open: &Open| {
-            let meets = |op: &Op| {
-                let hash = op.shard_hash(&self.catalog.tables[&op.table]);
-                let bars = |it: &(TableId, _)| it.1 == hash && self.are_joined(it.0, op.table);
-                open.locks.contains(&hash)
-                    && open.shares.as_ref().is_none_or(|it| it.iter().any(bars))
-            };
-            open.locks.contains(&None) || hashes.contains(&None) || ops.iter().any(meets)
-        };
+        let (hashes, blocks) = (self.hashes(ops), |open: &Open| self.blocks(open, ops));
         let stale = ops.iter().any(|op| op.revision != self.catalog.tables[&op.table].revision);
         let (mut ground, holders) =
             (self.tables.clone(), Vec::from_iter(self.open.values().filter(|it| blocks(it))));
@@ -325,7 +331,8 @@ impl World {
         }
         let mut transaction = transaction(self.replica.last().0);
         if self.has_rounds && self.generator.chance(0.8) {
-            transaction.id = transaction.id.in_rounds(2);
+            transaction.id =
+                transaction.id.in_rounds(if self.replica.last().0 % 2 == 0 { 2 } else { 40 });
         }
         let (ops, last_try) = (self.ops(), self.generator.chance(0.5));
         let prepare = Prepare { transaction: transaction.clone(), last_try, ops };
@@ -348,7 +355,9 @@ impl World {
             let shares = (is_by_table || transaction.id.is_round())
                 .then(|| prepare.ops.iter().flat_map(share).collect());
             let (is_in_line, after) = (is_in_line && !locks.contains(&None), Vec::new());
+            let holders = self.open.values().filter(|it| self.blocks(it, &prepare.ops));
             let open = Open {
+                passed: holders.map(|it| it.transaction.id).collect(),
                 transaction,
                 locks,
                 shares,
@@ -423,6 +432,7 @@ impl World {
             };
             self.followers += usize::from(!after.is_empty());
             let open = self.open.get_mut(&prepare.position).unwrap();
+            assert!(after.iter().all(|it| open.passed.contains(it)), "it follows a stranger");
             (open.digest, open.after) = (Some(prepare.digest), after);
         }
         let (mut prepares, mut undecided) = (Vec::new(), Vec::new());
@@ -438,6 +448,8 @@ impl World {
                 open.outcome = Some(Outcome::Aborted);
                 self.aborted.insert(open.transaction.id);
             } else {
+                let is_lacking = |it| undecided.contains(it) || self.aborted.contains(it);
+                assert!(!open.passed.iter().any(is_lacking), "its vote left out a lock's holder");
                 open.outcome = Some(Outcome::Committed(epoch));
                 patch(&mut tables, &open.diff);
                 digest = Digest::merge([(0, &digest), (0, held)]);
@@ -603,6 +615,10 @@ impl World {
         }
         if !is_old && definition.kind == SourceKind::Table {
             self.check_scan(&definition, moment, &entries);
+            if !moment.committed.is_empty() {
+                let freeze = || self.replica.reader.freeze(moment, &model::TABLES).unwrap();
+                self.frozen.entry(at).or_insert_with(freeze);
+            }
         }
     }
 

@@ -44,6 +44,7 @@ mod listener;
 mod lists;
 mod loads;
 mod long_keys;
+mod long_reads;
 mod losses;
 mod majorities;
 mod mirrors;

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use tributary_epoch::Epoch;
+use tributary_gateway::Answer;
 use tributary_host::memory::Conditions;
 use tributary_sim::{Connection, Fleet, Layout};
 use tributary_value::{Row, SqlResult, Type, wire};
@@ -74,10 +75,7 @@ impl Stage {
         let mut connection = self.session(node).await?;
         let mut shown = String::new();
         for sql in script.split(';') {
-            let answer = connection.execute(sql, &[]).await?;
-            let types: Vec<Type> = answer.columns.iter().map(|field| field.ty).collect();
-            let rows: Vec<_> = answer.rows.iter().map(|row| show(row, &types)).collect();
-            shown = rows.join(" ");
+            shown = show_all(&connection.execute(sql, &[]).await?);
         }
         self.epoch.update(|epoch| epoch.max(connection.epoch()));
         Ok(shown)
@@ -119,6 +117,19 @@ impl Stage {
 
     pub async fn run(&self, script: &str) -> String {
         self.on(0, script).await
+    }
+
+    /// [`Stage::run`] for statements that may take any time.
+    pub async fn run_at_length(&self, script: &str) -> String {
+        let node = self.fleet.node(0).unwrap();
+        let (mut session, mut shown) = (Box::new(node.gateway.session()), String::new());
+        let token = format!("SET tributary.token = '{}'", node.cluster.token(self.epoch.get()));
+        for sql in [&*token].into_iter().chain(script.split(';')) {
+            let answer = session.execute(sql, &[]).await;
+            shown = show_all(&answer.unwrap_or_else(|error| panic!("{sql}: {error}")));
+        }
+        self.epoch.update(|epoch| epoch.max(session.epoch()));
+        shown
     }
 
     /// Every running node must give this answer.
@@ -191,6 +202,11 @@ impl Drop for Stage {
 pub enum Statistic {
     Keys = 2,
     Bytes = 3,
+}
+
+fn show_all(answer: &Answer) -> String {
+    let types: Vec<Type> = answer.columns.iter().map(|field| field.ty).collect();
+    Vec::from_iter(answer.rows.iter().map(|row| show(row, &types))).join(" ")
 }
 
 fn show(row: &Row, types: &[Type]) -> String {
