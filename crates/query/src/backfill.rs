@@ -3,6 +3,8 @@
 //! By then the constraint binds every new write. So this work need not see one state of the table:
 //! it reads ever newer epochs, and may take as long as the table is large.
 
+mod bulk;
+
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -16,6 +18,7 @@ use tributary_schema::{Catalog, Query, Table, TableId, Unique};
 use tributary_shard::{OnDuplicate, Op, Verb, Written, duplicated};
 use tributary_value::{Row, SqlError, SqlResult, key};
 
+use self::bulk::Attempt;
 use crate::ambient::{Ambience, Tape, clock};
 use crate::engine::{is_outdated, serialization_failure};
 use crate::exec::{fetch, fetch_selected};
@@ -98,7 +101,13 @@ impl Engine {
         context: &mut Context<'_>,
     ) -> Outcome<()> {
         let Context { catalog, epoch, .. } = *context;
-        let result = async { Builder::new(self, catalog, table, claims)?.claim_all(epoch).await };
+        let result = async {
+            let builder = Builder::new(self, catalog, table, claims)?;
+            if !builder.go_through(builder.claimed(), Duty::ClaimSoon, epoch).await? {
+                builder.claim_all(epoch).await?;
+            }
+            Ok(())
+        };
         let result = result.await;
         Outcome::at(self.cluster().newest(), result)
     }
@@ -141,8 +150,14 @@ struct Builder<'a> {
 enum Duty {
     /// They are of rows, which get their claims.
     Claim,
+    /// The same, until the rest of a large table can have theirs [in bulk](bulk).
+    ClaimSoon,
     /// They are of claims, which go unless their rows make them.
     Sweep,
+}
+
+fn keys_of(table: &Arc<Table>) -> Selection {
+    Selection { columns: table.key.iter().copied().collect(), ..Selection::whole(table) }
 }
 
 impl<'a> Builder<'a> {
@@ -161,18 +176,17 @@ impl<'a> Builder<'a> {
     }
 
     async fn claim_all(&self, epoch: Epoch) -> SqlResult<()> {
-        self.go_through(&self.target.table, Duty::Claim, epoch).await
+        self.go_through(keys_of(&self.target.table), Duty::Claim, epoch).await.map(drop)
     }
 
     async fn sweep(&self, epoch: Epoch) -> SqlResult<()> {
-        self.go_through(&self.claims, Duty::Sweep, epoch).await
+        self.go_through(keys_of(&self.claims), Duty::Sweep, epoch).await.map(drop)
     }
 
-    async fn go_through(&self, table: &Arc<Table>, duty: Duty, epoch: Epoch) -> SqlResult<()> {
-        let keys =
-            Selection { columns: table.key.iter().copied().collect(), ..Selection::whole(table) };
+    /// Says false if an attempt in bulk has been given up, which leaves unknown rows without claims.
+    async fn go_through(&self, rows: Selection, mut duty: Duty, epoch: Epoch) -> SqlResult<bool> {
         let tables = Stored { drifting: true, ..self.engine.stored(self.catalog, epoch) };
-        let mut scan = tables.scan(keys);
+        let (table, mut scan, mut done) = (&rows.table.clone(), tables.scan(rows), 0);
         let (host, mut keys) = (self.engine.host(), Vec::<Vec<u8>>::new());
         loop {
             let page = scan.try_next().await?;
@@ -191,9 +205,17 @@ impl<'a> Builder<'a> {
                 let ended = join_all(batches.map(|keys| self.finish(duty, keys, epoch))).await;
                 ended.into_iter().collect::<SqlResult<()>>()?;
                 keys.drain(..allowed);
+                done += allowed;
             }
+            let is_large = done > self.engine.cluster().naming().whole.1;
             if page.is_none() {
-                return Ok(());
+                return Ok(true);
+            } else if matches!(duty, Duty::ClaimSoon) && is_idle && is_large {
+                match Box::pin(self.claim_in_bulk(&mut scan)).await {
+                    Attempt::Done => return Ok(true),
+                    Attempt::NotBegun => duty = Duty::Claim,
+                    Attempt::GivenUp => return Ok(false),
+                }
             }
         }
     }
@@ -204,7 +226,7 @@ impl<'a> Builder<'a> {
         loop {
             let epoch = epoch.max(self.engine.cluster().newest());
             let ops = match duty {
-                Duty::Claim => self.missing_claims(keys, epoch).await?,
+                Duty::Claim | Duty::ClaimSoon => self.missing_claims(keys, epoch).await?,
                 Duty::Sweep => self.stale_claims(keys, epoch).await?,
             };
             let Written { result, commit } = match self.is_mending {

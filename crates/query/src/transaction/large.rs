@@ -27,7 +27,7 @@ use crate::tables::{
     Edit, Frozen, Later, Outlasted, Overlaid, Selection, Stored, Tables, table_of,
 };
 use crate::write::{Draft, Pieces, Views, too_large};
-use crate::{Context, Outcome, Outlet, PreparedWrite, SessionState};
+use crate::{Context, Engine, Outcome, Outlet, PreparedWrite, SessionState};
 
 const PIECE_ROWS: usize = 1024;
 const PIECE_BYTES: usize = 4 << 20;
@@ -222,7 +222,12 @@ impl Transaction {
             };
             if result.is_ok() {
                 self.unlock_since(None);
-                self.await_storing(context).await;
+                let Context { deadline, environment, .. } = *context;
+                let has_time = || {
+                    Instant::now() + PIECE_TIME < deadline.at()
+                        && environment.check_is_wanted().is_ok()
+                };
+                self.engine.await_storing(has_time).await;
             }
             context.deadline.allow(PIECE_TIME);
             // Unlike in other commits, a duplicate may be the transaction's own doing, and would be there again.
@@ -300,17 +305,17 @@ impl Transaction {
         }
         spool.finish().await
     }
+}
 
-    /// A client that went on at once would find the tables slow, and could pile up such writes without end.
-    async fn await_storing(&self, context: &Context<'_>) {
-        let cluster = self.engine.cluster();
+impl Engine {
+    /// After a write by way of the disk, for as long as its writer `has_time`. A client that went on at once would find the
+    /// tables slow, and could pile up such writes without end.
+    pub(crate) async fn await_storing(&self, has_time: impl Fn() -> bool) {
+        let cluster = self.cluster();
         let is_behind = |shard| {
             cluster.moment(shard, cluster.newest()).is_ok_and(|it| it.committed.len() > FEW_ROUNDS)
         };
-        while cluster.membership().shards().any(|shard| is_behind(shard.id))
-            && Instant::now() + PIECE_TIME < context.deadline.at()
-            && context.environment.check_is_wanted().is_ok()
-        {
+        while cluster.membership().shards().any(|shard| is_behind(shard.id)) && has_time() {
             sleep(STORING_PAUSE).await;
         }
     }

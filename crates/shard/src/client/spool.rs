@@ -133,6 +133,12 @@ impl Spool {
         self.earlier.plus(self.sorted.bulk).check()
     }
 
+    /// Whether its write has half of what one may hold.
+    pub fn is_half_full(&self) -> bool {
+        let Bulk { ops, bytes, .. } = self.earlier.plus(self.sorted.bulk);
+        2 * ops >= Bulk::MOST_OPS || 2 * bytes >= Bulk::MOST_BYTES
+    }
+
     pub async fn finish(mut self) -> SqlResult<Spooled> {
         if !self.open.ops.is_empty() {
             self.end_run().await?;

@@ -43,6 +43,7 @@ mod run;
 mod shape;
 mod split;
 mod status;
+mod swath;
 mod trail;
 mod transaction;
 mod transcript;

@@ -19,10 +19,11 @@ use super::apply::Applier;
 use super::derive::Deriver;
 use super::edits::{Edited, Edits, Wipe};
 use super::lapse::{Following, Missed};
-use super::layout::{Private, corrupt, encode, space_of};
+use super::layout::{BucketId, Private, corrupt, encode, space_of};
 use super::line::Ground;
 use super::log::{Logged, PreparedRows, Record};
 use super::status::{Pending, Share, Stage, Status, Terms};
+use super::swath::Swath;
 use super::{State, ops, trail};
 use crate::{Applied, Command, Failure, Locks, Op, Prepare, WriteResult};
 
@@ -110,7 +111,11 @@ impl Applier<'_> {
         let wait = ground.prepares.last().map(|&holder| Failure::Locked { holder });
         let State { status, derivers, rehearsal, .. } = &mut *self.state;
         let (layout, store) = (&self.shared.layout, &*self.shared.store);
-        let below = [self.batch.over(store), self.batch.over(store.for_lookups())];
+        let bucket = |op: &Op| {
+            Some(BucketId::new(op.table.0, op.shard_hash(status.catalog.tables.get(&op.table)?)?))
+        };
+        let swath = Swath::new(store, transaction.id, ops.iter().filter_map(bucket))?;
+        let below = [self.batch.over(&swath), self.batch.over(store.for_lookups())];
         let mut edits = Edits::above(&ground.rows, [&below[0], &below[1]]);
         edits.expect(ops.iter(), &status.catalog)?;
         let (company, allowance) =
@@ -286,8 +291,10 @@ impl Applier<'_> {
             (record.untold.clone(), record.prepared.as_ref().expect("it is a prepare's"));
 
         let State { status, derivers, halves, .. } = &mut *self.state;
-        let mut edits = Edits::new(self.batch, &*self.shared.store);
-        let layout = &self.shared.layout;
+        let (layout, store) = (&self.shared.layout, &*self.shared.store);
+        let buckets = prepared.rows.iter().map(|(key, _)| BucketId::of(key));
+        let swath = Swath::new(store, prepared.transaction.id, buckets)?;
+        let mut edits = Edits::above(self.batch, [&swath, store.for_lookups()]);
         for &table in &prepared.wiped {
             edits.wipe_tentatively(Wipe { table, range: layout.space(table.0) });
         }

@@ -331,8 +331,11 @@ impl World {
         }
         let mut transaction = transaction(self.replica.last().0);
         if self.has_rounds && self.generator.chance(0.8) {
-            transaction.id =
-                transaction.id.in_rounds(if self.replica.last().0 % 2 == 0 { 2 } else { 40 });
+            transaction.id = transaction.id.in_rounds(if self.replica.last().0.is_multiple_of(2) {
+                2
+            } else {
+                40
+            });
         }
         let (ops, last_try) = (self.ops(), self.generator.chance(0.5));
         let prepare = Prepare { transaction: transaction.clone(), last_try, ops };

@@ -7,6 +7,7 @@ mod budgets;
 mod burdens;
 mod cache_nodes;
 mod ceilings;
+mod claims;
 mod clock;
 mod collisions;
 mod congestion;
