@@ -150,3 +150,47 @@ impl Freshness {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tributary_shard::testing::{Setup, TestCluster, TestNode};
+
+    use super::*;
+
+    /// Every snapshot of the transactions 1 to 4.
+    fn snapshots() -> Vec<Snapshot> {
+        let of = |end: u32, set: u32| {
+            let running = (1..end).filter(|it| set >> (it - 1) & 1 == 1).map(|it| it.to_string());
+            format!("1:{end}:{}", Vec::from_iter(running).join(",")).parse().unwrap()
+        };
+        (1..=5).flat_map(|end| (0..1 << (end - 1)).map(move |set| of(end, set))).collect()
+    }
+
+    /// How often one that was asked for before the floor is used, and how often it then lacks what the session saw.
+    fn uses(freshness: &Freshness) -> (usize, usize) {
+        let (moment, mut used, mut lacking) = (freshness.now(), 0, 0);
+        for snapshot in snapshots() {
+            let (version, epoch, pending) = Default::default();
+            let old = Announcement { snapshot: snapshot.clone(), version, epoch, pending };
+            freshness.0.announcements.last.send_replace((moment, Some(old)));
+            assert!(freshness.announced(&Floor { moment, snapshot: None }, |_| ()).is_none());
+            for seen in snapshots() {
+                let lacks = (1..5).any(|xid| seen.shows(xid) && !snapshot.shows(xid));
+                if freshness.announced(&Floor { moment, snapshot: Some(seen) }, |_| ()).is_some() {
+                    (used, lacking) = (used + 1, lacking + usize::from(lacks));
+                }
+            }
+        }
+        (used, lacking)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_old_announcement_is_used_only_if_it_shows_all_that_the_session_saw() {
+        let cluster = TestCluster::start(Setup::default()).await;
+        let TestNode { host, cluster, .. } = cluster.node(0).await;
+        let freshness = Freshness::new(host.clone(), cluster);
+        assert_eq!(uses(&freshness), (301, 0));
+        host.plant(Bug::SnapshotIgnored);
+        assert!(uses(&freshness).1 > 100);
+    }
+}
