@@ -13,7 +13,7 @@ use std::task::Poll;
 use futures::FutureExt;
 use futures::future::{AbortHandle, BoxFuture, abortable};
 
-use crate::{Host, Lane};
+use crate::{Host, Lane, Message};
 
 impl Host {
     /// While this is on, what the node sends on [`Lane::Control`] is carried and handled by the control thread at both
@@ -49,6 +49,10 @@ impl Host {
 
     fn is_apart(&self) -> bool {
         self.0.is_apart.load(Relaxed)
+    }
+
+    pub(crate) fn lane_of(&self, message: &impl Message) -> Lane {
+        if self.is_apart() && message.is_freight() { Lane::Freight } else { message.lane() }
     }
 
     /// The lane that carries what is sent on `lane`.

@@ -195,7 +195,7 @@ impl Host {
     fn spawn_for(&self, lane: Lane, task: impl Future<Output = ()> + Send + 'static) {
         match lane {
             Lane::Lease => self.spawn_punctual(task),
-            Lane::Apart => self.0.transport.spawn_apart(Box::pin(task)),
+            _ if lane.is_apart() => self.0.transport.spawn_apart(Box::pin(task)),
             _ => drop(self.spawn(task)),
         }
     }

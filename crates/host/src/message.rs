@@ -81,12 +81,19 @@ pub enum Lane {
     Soundings,
     /// What `Control` becomes on a node that has [set it apart](crate::Host::set_apart). No message names it.
     Apart,
+    /// What such a node sends [freight](Message::is_freight) on. No message names it either.
+    Freight,
 }
 
 impl Lane {
     /// Whether it carries Raft, epochs and membership.
     pub(crate) fn is_control(self) -> bool {
         matches!(self, Lane::Control | Lane::Apart)
+    }
+
+    /// Whether the control thread carries it, and handles what comes on it.
+    pub(crate) fn is_apart(self) -> bool {
+        matches!(self, Lane::Apart | Lane::Freight)
     }
 }
 
@@ -106,6 +113,12 @@ pub trait Message: Serialize + DeserializeOwned + Send + 'static {
     /// The lane of this message, for a type that travels on several.
     fn lane(&self) -> Lane {
         Self::LANE
+    }
+
+    /// Whether it is of the control plane, and takes another lane only so that heartbeats can pass it. Where that is
+    /// [set apart](crate::Host::set_apart), it still need not wait for workers.
+    fn is_freight(&self) -> bool {
+        false
     }
 }
 

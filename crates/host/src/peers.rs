@@ -28,7 +28,7 @@ use crate::{
 /// A node's calls to itself are bounded like those on a link.
 const MAX_QUEUED_TO_SELF: usize = 1 << 17;
 /// `Apart` is the last.
-const LANES: usize = Lane::Apart as usize + 1;
+const LANES: usize = Lane::Freight as usize + 1;
 
 type OnMessage<M> = Arc<dyn Fn(&Address, M) + Send + Sync>;
 type OnRequest<R> = Arc<dyn Fn(&Address, R, Responder<R>) + Send + Sync>;
@@ -353,7 +353,7 @@ impl Host {
     }
 
     fn link_for<M: Message>(&self, to: &Address, message: &M) -> Option<Arc<Link>> {
-        self.may_send::<M>().then(|| self.link(to, message.lane()))?
+        self.may_send::<M>().then(|| self.link(to, self.lane_of(message)))?
     }
 
     fn send_to_peer<M: Message>(&self, to: &Address, message: &M) {

@@ -378,7 +378,7 @@ async fn take_up<S: Stream + 'static>(
 ) -> io::Result<Option<(Box<dyn Stream>, Hello)>> {
     let hello = read_hello(&mut stream).await?;
     let lane = hello.lane;
-    if !matches!(lane, Lane::Lease | Lane::Apart) {
+    if lane != Lane::Lease && !lane.is_apart() {
         return Ok(Some((Box::new(stream), hello)));
     }
     let this = host.clone();

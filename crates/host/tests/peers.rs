@@ -234,6 +234,32 @@ async fn the_control_plane_moves_to_its_own_thread_and_back() {
     }
 }
 
+#[derive(Serialize, Deserialize)]
+struct Cargo(bool);
+
+impl Message for Cargo {
+    const NAME: &str = "test.cargo";
+    const LANE: Lane = Lane::Data;
+
+    fn is_freight(&self) -> bool {
+        self.0
+    }
+}
+
+#[tokio::test]
+async fn freight_goes_with_the_control_plane_to_its_thread() {
+    let (a, b) = (listen("127.0.0.1").await, listen("127.0.0.1").await);
+    let (tell, mut told) = mpsc::unbounded_channel();
+    b.on_message(move |_, Cargo(_)| {
+        _ = tell.send(std::thread::current().name() == Some("control"))
+    });
+    for (is_on, is_freight) in [(false, true), (true, true), (true, false), (false, true)] {
+        a.set_apart(is_on);
+        a.send(b.address(), Cargo(is_freight));
+        assert_eq!(told.recv().await, Some(is_on && is_freight));
+    }
+}
+
 #[tokio::test]
 async fn tcp_turns_away_strangers() {
     let (a, b) = (listen("127.0.0.1").await, echoing(listen("127.0.0.1").await));

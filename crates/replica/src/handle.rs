@@ -131,7 +131,7 @@ impl Replicas {
         OwnKeys::discard_unclaimed_parcels(&*store).unwrap_or_else(|error| host.fail(error));
         let node = driver::start(host, store, log, options);
         let appliers =
-            (0..node.options.apply_threads.max(1)).map(|_| apply::start(&node)).collect();
+            (0..node.options.apply_threads.max(1)).map(|_| apply::start(&node, false)).collect();
         apply::skips::serve(&node);
         let receiver = node.clone();
         node.host.on_request(move |from, chunk: Chunk, responder| {
@@ -166,7 +166,7 @@ impl Replicas {
     ) -> Group<M> {
         let mut groups = self.node.groups.lock();
         let applier = match M::URGENT {
-            true => apply::start(&self.node),
+            true => apply::start(&self.node, true),
             false => least_used(&self.appliers, &groups).0.clone(),
         };
         let shared =

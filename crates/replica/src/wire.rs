@@ -24,13 +24,17 @@ impl tributary_host::Message for Bundle {
     const LANE: Lane = Lane::Control;
 }
 
-/// The same on another lane. It arrives as a [`Bundle`].
+/// The same on another lane. It arrives as a [`Bundle`]. The flag says that its group is [urgent](crate::Machine::URGENT).
 #[derive(Serialize, Deserialize)]
-pub struct BulkBundle(pub Bundle);
+pub struct BulkBundle(pub Bundle, #[serde(skip)] pub bool);
 
 impl tributary_host::Message for BulkBundle {
     const NAME: &str = Bundle::NAME;
     const LANE: Lane = Lane::Bulk;
+
+    fn is_freight(&self) -> bool {
+        self.1
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -182,12 +182,16 @@ impl Applier {
     }
 }
 
-pub fn start(node: &Arc<Node>) -> Applier {
+/// Every write waits for one that `is_urgent`, so its thread does not wait for a busy worker's core.
+pub fn start(node: &Arc<Node>, is_urgent: bool) -> Applier {
     let (bell, rings) = mpsc::channel(1);
     let applier = Applier { inbox: Arc::default(), bell };
     let (owned, inbox) = (node.clone(), applier.inbox.clone());
     let work = async move { owned.supervise(run(&owned, &inbox, rings)).await };
-    node.host.spawn_dedicated("apply", work);
+    match is_urgent {
+        true => node.host.spawn_brief("apply", work),
+        false => node.host.spawn_dedicated("apply", work),
+    }
     applier
 }
 

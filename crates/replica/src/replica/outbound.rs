@@ -97,7 +97,7 @@ impl Replica {
                 (_, Way::Usual) => turn.send(to, envelope),
                 (_, Way::Bulk) => {
                     let bundle = Bundle(vec![envelope], self.node.notes.postmark());
-                    self.node.host.send(&to, BulkBundle(bundle));
+                    self.node.host.send(&to, BulkBundle(bundle, self.group.urgent));
                 }
             }
         }
