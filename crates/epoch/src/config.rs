@@ -17,6 +17,9 @@ pub struct Config {
     pub flat_nodes: usize,
     /// A large cluster has relays sooner, while its root would send more bytes of frames a second than this.
     pub flat_bytes: usize,
+    /// A node that has held writes up gets no lease until it has been steady for this long, for each node beyond
+    /// [the few](Config::few_nodes): a minute among a thousand. A simulation raises it.
+    pub bar_for_each_node: Duration,
     /// The longest that a parent waits for a node that lags or has fallen silent. That node's views get three
     /// quarters of it. Beyond eight nodes both are shorter, if the others are quick.
     pub settle_deadline: Duration,
@@ -111,6 +114,11 @@ impl Config {
         if is_bulky { self.few_nodes.min(self.flat_nodes) } else { self.flat_nodes }
     }
 
+    /// See [`bars`](crate::lease::bars).
+    pub(crate) fn term_of_bars(&self, membership: &Membership) -> Duration {
+        self.bar_for_each_node * membership.live_nodes().len().saturating_sub(self.few_nodes) as u32
+    }
+
     /// The tick's period in a cluster of this size. An epoch costs messages on every node however
     /// little it says, so a large cluster has fewer.
     pub(crate) fn period(&self, nodes: usize) -> Duration {
@@ -135,6 +143,7 @@ impl Default for Config {
             few_nodes: 16,
             flat_nodes: 64,
             flat_bytes: 64 << 20,
+            bar_for_each_node: Duration::from_millis(60),
             settle_deadline: Duration::from_millis(150),
             retention: Duration::from_secs(10),
             retained_bytes: 1 << 30,

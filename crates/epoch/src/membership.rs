@@ -278,9 +278,13 @@ impl Membership {
         self.nodes.get(&id)
     }
 
-    /// `true` proves that the two have the same members, in the same states.
+    /// Whether the two have the same members in the same places, and the same novices, whatever their states.
     pub(crate) fn shares_members(&self, other: &Membership) -> bool {
-        Arc::ptr_eq(&self.nodes, &other.nodes) && Arc::ptr_eq(&self.proven, &other.proven)
+        fn place(it: &Member) -> (NodeId, &Address, &str, NodeRole) {
+            (it.id, &it.address, &it.zone, it.role)
+        }
+        let is_same = || self.nodes().map(place).eq(other.nodes().map(place));
+        (Arc::ptr_eq(&self.nodes, &other.nodes) || is_same()) && self.proven == other.proven
     }
 
     /// It goes through all the nodes, so keep it off hot paths.

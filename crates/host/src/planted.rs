@@ -165,6 +165,10 @@ pub enum Bug {
     GroundIgnoresSchedule,
     /// A node gets its lease back once it shows what is released, and not what is ready.
     LeaseFromReleased,
+    /// An epoch does not wait for what is left of the lease of a node that has just been barred.
+    BarredLeaseNotWaitedOut,
+    /// A new root that takes over bars takes it that nobody off its roll has a lease or a promise.
+    NewRootTrustsBars,
     /// What a node shows, and so where its writes search, can be earlier than its bound.
     SearchIgnoresWord,
     /// A request goes by the clock as it was read for the one before.
@@ -199,7 +203,7 @@ pub enum Bug {
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 92] = [
+    pub const ALL: [Bug; 94] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -277,6 +281,8 @@ impl Bug {
         Bug::RelayMixesWords,
         Bug::GroundIgnoresSchedule,
         Bug::LeaseFromReleased,
+        Bug::BarredLeaseNotWaitedOut,
+        Bug::NewRootTrustsBars,
         Bug::SearchIgnoresWord,
         Bug::ClockBeforeRequest,
         Bug::WordOutlivesRebuild,
@@ -375,6 +381,8 @@ impl fmt::Display for Bug {
             Bug::RelayMixesWords => "relay-mixes-words",
             Bug::GroundIgnoresSchedule => "ground-ignores-schedule",
             Bug::LeaseFromReleased => "lease-from-released",
+            Bug::BarredLeaseNotWaitedOut => "barred-lease-not-waited-out",
+            Bug::NewRootTrustsBars => "new-root-trusts-bars",
             Bug::SearchIgnoresWord => "search-ignores-word",
             Bug::ClockBeforeRequest => "clock-before-request",
             Bug::WordOutlivesRebuild => "word-outlives-rebuild",

@@ -18,6 +18,7 @@ mod client;
 mod connection;
 mod contest;
 mod dice;
+mod faltering;
 mod faults;
 mod fleet;
 mod history;

@@ -23,7 +23,7 @@ use crate::observer::{self, Observer};
 use crate::queries::{self, Query};
 use crate::scenario::Scenario;
 use crate::tables::{ACCOUNTS, MEMBERS, TABLES};
-use crate::{Connection, Contest, Fleet, Verdict, calm, oracle, recoveries};
+use crate::{Connection, Contest, Fleet, Verdict, calm, faltering, oracle, recoveries};
 
 /// In real time. A run that takes longer is taken to be in a loop that never waits.
 const WATCHDOG: Duration = Duration::from_secs(300);
@@ -138,6 +138,9 @@ async fn judge(world: &World, dice: &mut Dice) -> Verdict {
         define(&mut connection, &table.create()).await?;
         define(&mut connection, &observer::create_cache(table)).await?;
     }
+    if world.scenario.faltering > 0.0 {
+        define(&mut connection, faltering::TABLE).await?;
+    }
     let catalog = connection.node.cluster.catalog();
     let observer = Observer::new(world, &catalog, connection.epoch());
     let phases = async {
@@ -212,6 +215,9 @@ async fn storm(world: &World, contest: Option<&Contest>, dice: &mut Dice) -> Ver
     }
     for _ in 0..scenario.lanes {
         actors.push(Track { world, fleet, damage, dice: dice.fork() }.run(until).boxed_local());
+    }
+    if scenario.faltering > 0.0 {
+        actors.push(faltering::run(world, dice.fork(), until).boxed_local());
     }
     actors.push(faults::split_shards(world, dice.fork(), until).map(Ok).boxed_local());
     let ended = timeout(2 * scenario.duration + calm::PATIENCE, actors.try_collect::<()>()).await;

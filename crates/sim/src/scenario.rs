@@ -9,6 +9,7 @@
 //! From [`WIPED`] on, a table of a few rows is truncated as a large one is.
 //! From [`SWAMPED`] on, nodes have more misses than time, and refuse some.
 //! From [`CONTESTED`] on, some clients also fight over row locks and advisory locks.
+//! From [`FALTERING`] on, many nodes keep [faltering](crate::faltering), and are barred from leases.
 //! From [`ELASTIC`] on, there are cache nodes, which soon own keys and are soon forgotten.
 
 use std::time::Duration;
@@ -31,6 +32,7 @@ const UNTOLD: u64 = 5_000_000_000;
 const WIPED: u64 = 6_000_000_000;
 const SWAMPED: u64 = 7_000_000_000;
 const CONTESTED: u64 = 8_000_000_000;
+const FALTERING: u64 = 19_000_000_000;
 const ELASTIC: u64 = 20_000_000_000;
 /// The upper half of each of those ranges.
 const THRIFTY: u64 = 500_000_000;
@@ -50,6 +52,8 @@ pub struct Scenario {
     pub clients: usize,
     /// The further clients that [take locks](crate::contest).
     pub contenders: usize,
+    /// The share of the machines that keep [faltering](crate::faltering).
+    pub faltering: f64,
     /// The longest that a client rests between statements.
     pub rest_millis: u64,
     pub write_share: f64,
@@ -79,6 +83,7 @@ impl Scenario {
         }
         match seed {
             ELASTIC.. => scenario.into_elastic(seed, dice),
+            FALTERING.. => scenario.into_faltering(dice),
             CONTESTED.. => scenario.into_contested(seed, dice),
             SWAMPED.. => scenario.into_swamped(dice),
             WIPED.. => scenario.into_untold(seed, dice).into_wiped(dice),
@@ -224,6 +229,21 @@ impl Scenario {
         scenario
     }
 
+    /// Writes overlap, so that there are words, and bars last for seconds even among few. Some have deputies and long leases.
+    fn into_faltering(mut self, dice: &mut Dice) -> Scenario {
+        let Layout { nodes, cache_nodes, shards, config, .. } = &mut self.layout;
+        (*nodes, *cache_nodes) = (dice.pick(&[5, 7]), dice.pick(&[2, 4, 7, 14]));
+        *shards = dice.pick(&[1, 2]);
+        let epochs = &mut config.cluster.epochs;
+        (epochs.few_nodes, epochs.flat_nodes) = (4, dice.pick(&[4, 64]));
+        epochs.bar_for_each_node = Duration::from_millis(dice.pick(&[60, 200, 600]));
+        epochs.novitiate = Duration::ZERO;
+        (self.faltering, self.lanes) = (dice.pick(&[0.2, 0.5, 1.0]), 2);
+        (self.duration, self.clients) = (dice.millis(4000..8000), 4);
+        (self.rest_millis, self.loads_in_bulk) = (60, false);
+        self
+    }
+
     /// Some have so many that they relay.
     fn into_elastic(self, seed: u64, dice: &mut Dice) -> Scenario {
         let mut scenario = match seed % 4 {
@@ -272,6 +292,7 @@ impl Scenario {
             lanes: dice.pick(&[1, 1, 2, 3]),
             clients,
             contenders: 0,
+            faltering: 0.0,
             rest_millis,
             write_share: dice.pick(&[0.15, 0.3, 0.5]),
             scale: Scale { users: dice.pick(&[6, 12, 24]), threads: dice.pick(&[8, 24, 80]) },

@@ -71,6 +71,11 @@ impl Cluster {
         let held = move || weak.upgrade().is_some_and(|node| node.lease.is_held()).into();
         let help = "Whether this node may answer reads without asking the sequencer.";
         node.host.metrics().gauge_fn("tributary_lease_held", help, held);
+        let weak = Arc::downgrade(&node);
+        let barred =
+            move || weak.upgrade().and_then(|it| it.barred()).map_or(f64::NAN, |it| it as f64);
+        let help = "Nodes that get no lease for now, since leases have kept holding writes up. NaN unless this one leads the sequencer.";
+        node.host.metrics().gauge_fn("tributary_barred_nodes", help, barred);
         let is_doubtful = (was_doubtful || unanswered.is_some()).into();
         let (is_admitted, lines) = (false.into(), Arc::new(Lines::new(&node.host)));
         let may_have_lost = was_doubtful || unanswered.is_some() || !are_shards_up(&node);

@@ -172,7 +172,10 @@ impl Cluster {
         Ok(self.ask_with_term(request).await?.0)
     }
 
-    pub(super) async fn ask_with_term(&self, request: Request) -> Result<(Answer, u64), Unreachable> {
+    pub(super) async fn ask_with_term(
+        &self,
+        request: Request,
+    ) -> Result<(Answer, u64), Unreachable> {
         let retrying = async {
             loop {
                 let (node, voters) = (self.node(), self.node().voters());

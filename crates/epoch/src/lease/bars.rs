@@ -13,12 +13,10 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::LEASE;
-use super::length::FEW_NODES;
+use crate::node_set::NodeSet;
 use crate::relay::CUT_OFF;
-use crate::{Membership, NodeId, NodeState};
+use crate::{Config, Membership, NodeId, NodeState};
 
-/// How much longer the term is for each further node: a minute among a thousand.
-const FOR_EACH_NODE: Duration = Duration::from_millis(60);
 /// The trouble is general once one node in the first of these has faltered within a term, and until one in the second has.
 const GENERAL: (usize, usize) = (4, 8);
 
@@ -30,7 +28,8 @@ struct Bar {
     faltered: Option<Instant>,
 }
 
-pub(super) struct Bars {
+pub(crate) struct Bars {
+    config: Config,
     by_id: BTreeMap<NodeId, Bar>,
     /// Zero while nobody may be barred.
     term: Duration,
@@ -40,21 +39,28 @@ pub(super) struct Bars {
 }
 
 impl Bars {
-    /// For a root that has just been elected. It takes those to be barred whom the last one had `left_out`.
+    /// For a root that has just been elected. It takes those to be barred whom the roll lacks that it had `noted` as a voter.
     pub fn new(
-        left_out: impl Iterator<Item = NodeId>,
+        config: &Config,
+        noted: Option<NodeSet>,
         membership: &Membership,
         now: Instant,
     ) -> Bars {
-        let (by_id, term) = (BTreeMap::new(), term(membership));
-        let mut bars = Bars { by_id, term, is_general: false, worded: None };
-        left_out.for_each(|node| bars.add(node));
+        let (by_id, term) = (BTreeMap::new(), config.term_of_bars(membership));
+        let mut bars =
+            Bars { config: config.clone(), by_id, term, is_general: false, worded: None };
+        let is_left_out = |node: &&NodeId| noted.as_ref().is_some_and(|it| !it.contains(**node));
+        membership.live_nodes().iter().filter(is_left_out).for_each(|node| bars.add(*node));
         bars.worded = (!bars.by_id.is_empty()).then_some(now);
         bars
     }
 
     pub fn are_in_use(&self) -> bool {
         !self.term.is_zero()
+    }
+
+    pub fn count(&self) -> usize {
+        self.by_id.len()
     }
 
     pub fn contains(&self, node: NodeId) -> bool {
@@ -91,7 +97,7 @@ impl Bars {
     pub fn review(&mut self, membership: &Membership, has_words: bool, now: Instant) {
         self.worded = if has_words { Some(now) } else { self.worded };
         let is_busy = self.worded.is_some_and(|it| now < it + CUT_OFF);
-        self.term = if is_busy { term(membership) } else { Duration::ZERO };
+        self.term = if is_busy { self.config.term_of_bars(membership) } else { Duration::ZERO };
         let stays =
             |node| membership.node(node).is_some_and(|it| it.state != NodeState::Recovering);
         self.by_id.retain(|node, _| !self.term.is_zero() && stays(*node));
@@ -108,8 +114,4 @@ impl Bars {
             }
         }
     }
-}
-
-fn term(membership: &Membership) -> Duration {
-    FOR_EACH_NODE * (membership.live_nodes().len() as u32).saturating_sub(FEW_NODES)
 }

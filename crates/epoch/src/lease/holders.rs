@@ -92,26 +92,22 @@ pub(crate) struct Holders {
     /// When each node last outlasted a wait.
     outlasted: BTreeMap<NodeId, Instant>,
     bars: Bars,
-    /// Those who [stand aside](super::aside), as the sequencer was last told.
-    aside: NodeSet,
 }
 
 impl Holders {
     /// For a root that has just been elected. It keeps every live node on the roll, so that none loses its
-    /// lease by the election, but for those that seem to be barred by the roll that it had `noted` as a voter.
+    /// lease by the election, but for those that have `bars`.
     /// This node's `last` term may have been the same one.
     pub fn new(
         (term, inherited): (u64, Epoch),
         settled: Epoch,
-        (last, noted): (Option<&Holders>, Option<NodeSet>),
+        (last, bars): (Option<&Holders>, Bars),
         membership: &Membership,
         now: Instant,
     ) -> Holders {
         let number = last.map_or(0, |last| last.number + 1);
         let holder = |standing| Holder { shown: Epoch(0), standing };
         let live = membership.live_nodes().iter().copied();
-        let is_left_out = |node: &NodeId| noted.as_ref().is_some_and(|it| !it.contains(*node));
-        let bars = Bars::new(live.clone().filter(is_left_out), membership, now);
         let live = live.filter(|it| !bars.contains(*it)).map(|it| (it, holder(Standing::OnRoll)));
         Holders {
             term,
@@ -128,13 +124,21 @@ impl Holders {
             notes: BTreeMap::new(),
             outlasted: BTreeMap::new(),
             bars,
-            aside: NodeSet::default(),
         }
     }
 
     /// For planted bugs.
     pub fn keep_only(&mut self, keeps: impl Fn(NodeId) -> bool) {
         self.by_id.retain(|node, _| keeps(*node));
+    }
+
+    /// The same.
+    pub fn forget_barred(&mut self) {
+        self.by_id.retain(|node, _| !self.bars.contains(*node));
+    }
+
+    pub fn barred(&self) -> usize {
+        self.bars.count()
     }
 
     /// No later epoch has settled, under this root or an earlier one.
@@ -220,11 +224,6 @@ impl Holders {
                 self.notes.values_mut().for_each(|noted| noted.lapsed.remove(node));
             }
         }
-    }
-
-    /// Returns whether that is news.
-    pub fn set_aside(&mut self, aside: &NodeSet) -> bool {
-        std::mem::replace(&mut self.aside, aside.clone()) != *aside
     }
 
     pub fn take_note(&mut self, voter: Address, roll: &Roll, note: Note, now: Instant) {

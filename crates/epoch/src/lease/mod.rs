@@ -25,7 +25,7 @@
 //! shows every epoch that has settled. Nothing but that freshness rests on a clock.
 
 pub(crate) mod aside;
-mod bars;
+pub(crate) mod bars;
 pub(crate) mod canvass;
 pub(crate) mod catalogs;
 pub(crate) mod distance;

@@ -10,10 +10,10 @@ use tokio::time::Instant;
 use tributary_host::{Address, Bug};
 
 use super::{Core, Node};
+use crate::lease::bars::Bars;
 use crate::lease::holders::{self, Holders};
 use crate::lease::motion;
 use crate::lease::register::{Note, Roll};
-use crate::relay::messages::Parcel;
 use crate::sequencer::local::Local;
 use crate::timeline::Timeline;
 use crate::{ClusterTime, Epoch, Frame, NodeId};
@@ -32,6 +32,9 @@ impl Node {
         let arrival = |epoch| timeline.arrival(epoch);
         let struck = holders.strike_off(&membership, arrival, (patience, relay.has_words()), now);
         drop(timeline);
+        if self.host.has_bug(Bug::BarredLeaseNotWaitedOut) {
+            holders.forget_barred();
+        }
         for node in struck {
             tracing::info!(node = node.0, "ending a lease, so that writes go on without the node");
             self.struck_off.increment();
@@ -62,6 +65,12 @@ impl Node {
         self.flush(core, now);
     }
 
+    /// How many nodes are [barred](crate::lease::bars), if this one is the root.
+    pub fn barred(&self) -> Option<usize> {
+        let core = self.core.lock();
+        core.holders.as_ref().filter(|_| core.relay.is_leading()).map(Holders::barred)
+    }
+
     /// What the root tells the voters, and when it should next do so.
     pub fn roll(&self) -> Option<(Roll, Instant)> {
         self.act(|_, _| ());
@@ -79,8 +88,8 @@ impl Node {
         self.act(|core, now| {
             let Some(holders) = &mut core.holders else { return };
             // Every voter hears every plea, so the root's own word will do.
-            if voter == *self.host.address() && holders.set_aside(&note.aside) {
-                self.sequencer.take_parcels(vec![Parcel::Aside(note.aside.clone())], now);
+            if voter == *self.host.address() {
+                self.sequencer.take_aside(&note.aside, now);
             }
             holders.take_note(voter, roll, note, now);
         });
@@ -120,11 +129,15 @@ impl Local for Node {
                 let (last, membership) = (core.holders.as_ref(), self.membership.current.load());
                 let settled = core.relay.pulse().settled;
                 self.timetable.lock().begin((term, newest), settled);
-                let earlier = (last, self.sequencer.noted_holders());
-                let holders = Holders::new((term, newest), settled, earlier, &membership, now);
+                let bars =
+                    Bars::new(&self.config, self.sequencer.noted_holders(), &membership, now);
+                let holders = Holders::new((term, newest), settled, (last, bars), &membership, now);
                 let holders = core.holders.insert(holders);
                 if self.host.has_bug(Bug::NewRootIgnoresLeases) {
                     holders.keep_only(|_| false);
+                }
+                if self.host.has_bug(Bug::NewRootTrustsBars) && holders.barred() > 0 {
+                    holders.keep_only(|node| membership.node(node).is_some());
                 }
             }
             if let Some(holders) = &mut core.holders {

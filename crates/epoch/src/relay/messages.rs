@@ -128,8 +128,6 @@ pub(crate) enum Parcel {
     /// The membership has this node's state wrong. Its replicas hold all that the epoch covers.
     Presence(NodeId, NodeState, Epoch),
     Correction(Correction),
-    /// From the root itself: all who [stand aside](crate::lease::aside).
-    Aside(NodeSet),
 }
 
 /// Who is waiting for a report. A repeat has nobody, so that no write is counted twice.
@@ -194,7 +192,11 @@ impl Message for Down {
     const LANE: Lane = Lane::Control;
 
     fn lane(&self) -> Lane {
-        if are_heavy(self.frames.frames()) { Lane::Data } else { Self::LANE }
+        if self.is_freight() { Lane::Data } else { Self::LANE }
+    }
+
+    fn is_freight(&self) -> bool {
+        are_heavy(self.frames.frames())
     }
 }
 

@@ -20,12 +20,15 @@ use crate::relay::{HEARTBEAT, leeway};
 use crate::state::State;
 use crate::turnover::Turnover;
 use crate::{
-    Amendment, ClusterTime, Config, Epoch, Group, Ingestion, Member, NodeId, NodeState, Position,
-    Replication, ShardId, Transaction, TransactionId, Vote,
+    Amendment, ClusterTime, Config, Epoch, Group, Ingestion, Member, Membership, NodeId, NodeState,
+    Position, Replication, ShardId, Transaction, TransactionId, Vote,
 };
 
 /// How long a node may be out of attendance. Mending the tree round a dead relay takes about half that.
 const DOWN_AFTER: Duration = Duration::from_millis(800);
+/// After a change of nodes' standing in a large cluster, the next waits this long for each node: half a second among a
+/// thousand. Every node goes through the whole membership for one, so churn then costs each the same at any size.
+const REST_FOR_EACH_NODE: Duration = Duration::from_micros(500);
 /// Twice as often as shards report their indexes' labels. An audit visits every index on every
 /// shard.
 const AUDIT_INTERVAL: Duration = Duration::from_millis(500);
@@ -60,9 +63,11 @@ pub(super) struct Leader<Caller> {
     /// The oldest epoch whose following frames an index needs.
     needed: Epoch,
     liveness: Liveness,
-    /// Those who stand aside.
-    aside: NodeSet,
+    /// Those who stand aside. Until a new leader has heard that, whoever is slow stays so.
+    aside: Option<NodeSet>,
     turnover: Turnover,
+    /// See [`REST_FOR_EACH_NODE`].
+    rests_until: Instant,
     corrections: BTreeMap<Group, Correction>,
     placer: Box<dyn Placer>,
     next_review: Instant,
@@ -111,7 +116,7 @@ impl Liveness {
         Some(if is_behind { NodeState::Recovering } else { state })
     }
 
-    fn review(&mut self, State { membership, epoch, .. }: &State, now: Instant) -> Vec<Amendment> {
+    fn listen(&mut self, membership: &Membership, now: Instant) {
         // If this process stood still, the silence was its own. One heartbeat of it still counts,
         // or a leader that is always this slow would never find anyone down.
         let gap = now - std::mem::replace(&mut self.reviewed, now);
@@ -121,20 +126,23 @@ impl Liveness {
                 *time = now.min(*time + (gap - HEARTBEAT));
             }
         }
-        let (attendance, presences) = (self.attendance.take(), std::mem::take(&mut self.presences));
-        self.usual = attendance.as_ref().map_or(self.usual, |it| it.standard.usual());
+        let Some(attendance) = self.attendance.take() else { return };
+        self.usual = attendance.standard.usual();
+        for member in membership.nodes().filter(|it| attendance.contains(it.id)) {
+            let schema = self.note(member.id, now);
+            *schema = attendance.schema.max(*schema);
+        }
+    }
+
+    /// Comes just after [`Liveness::listen`].
+    fn review(&mut self, State { membership, epoch, .. }: &State, now: Instant) -> Vec<Amendment> {
+        let presences = std::mem::take(&mut self.presences);
         let down_after = DOWN_AFTER + 2 * leeway(membership.live_nodes().len(), self.usual);
         self.heard.retain(|id, _| membership.node(*id).is_some());
         self.targets.retain(|id, _| membership.node(*id).is_some());
         self.down_since.retain(|id, _| membership.node(*id).is_some());
         let mut amendments = Vec::new();
         for member in membership.nodes() {
-            if let Some(attendance) =
-                attendance.as_ref().filter(|attendance| attendance.contains(member.id))
-            {
-                let schema = self.note(member.id, now);
-                *schema = attendance.schema.max(*schema);
-            }
             let heard = self.heard.get(&member.id).map(|(heard, _)| *heard);
             let last = heard.map_or(self.listening_since, |it| it.max(self.listening_since));
             let silent = (now - last >= down_after).then_some(NodeState::Down);
@@ -181,8 +189,9 @@ impl<Caller> Leader<Caller> {
                 usual: Duration::ZERO,
                 down_since: BTreeMap::new(),
             },
-            aside: NodeSet::default(),
+            aside: None,
             turnover: Turnover::default(),
+            rests_until: now,
             corrections: BTreeMap::new(),
             placer,
             next_review: now,
@@ -218,6 +227,16 @@ impl<Caller> Leader<Caller> {
         self.next_review = now;
     }
 
+    /// Takes all who [stand aside](crate::lease::aside). Returns whether that is news.
+    pub fn take_aside(&mut self, nodes: &NodeSet, now: Instant) -> bool {
+        let is_news = self.aside.as_ref() != Some(nodes);
+        if is_news {
+            self.aside = Some(nodes.clone());
+            self.review_soon(now);
+        }
+        is_news
+    }
+
     /// Gives the caller back if too many are waiting.
     pub fn take_request(&mut self, request: Request, caller: Caller) -> Result<(), Caller> {
         if self.requests.len() >= MAX_WAITING {
@@ -232,8 +251,9 @@ impl<Caller> Leader<Caller> {
         self.requests.push((Request::Heard(shard), None));
     }
 
-    /// A node that has just joined gets time to find its way into the tree.
+    /// A node that has just joined gets time to find its way into the tree. What its last boot said no longer counts.
     pub fn note_joined(&mut self, node: NodeId, now: Instant) {
+        self.liveness.presences.remove(&node);
         self.liveness.note(node, now);
     }
 
@@ -263,10 +283,6 @@ impl<Caller> Leader<Caller> {
             Parcel::Presence(node, state, reached) => {
                 self.liveness.note(node, now);
                 self.liveness.presences.insert(node, (state, reached));
-                self.review_soon(now);
-            }
-            Parcel::Aside(nodes) => {
-                self.aside = nodes;
                 self.review_soon(now);
             }
             Parcel::Correction(correction) => {
@@ -386,10 +402,25 @@ impl<Caller> Leader<Caller> {
         taken
     }
 
-    fn review_membership(&mut self, state: &State, now: Instant) -> Vec<Amendment> {
-        let (mut amendments, membership) = (self.liveness.review(state, now), &state.membership);
-        amendments.extend(stragglers::review(membership, &self.aside));
+    /// Who is down, who is slow, and which cache nodes are proven or forgotten.
+    fn review_nodes(&mut self, state: &State, now: Instant) -> Vec<Amendment> {
+        let membership = &state.membership;
+        self.liveness.listen(membership, now);
+        if now < self.rests_until {
+            self.next_review = self.next_review.min(self.rests_until);
+            return Vec::new();
+        }
+        let mut amendments = self.liveness.review(state, now);
+        amendments.extend(self.aside.iter().flat_map(|it| stragglers::review(membership, it)));
         amendments.extend(self.turnover.review(membership, &self.config, now));
+        if !amendments.is_empty() && self.config.is_large(membership) {
+            self.rests_until = now + REST_FOR_EACH_NODE * membership.nodes().len() as u32;
+        }
+        amendments
+    }
+
+    fn review_membership(&mut self, state: &State, now: Instant) -> Vec<Amendment> {
+        let (mut amendments, membership) = (self.review_nodes(state, now), &state.membership);
         for (group, correction) in std::mem::take(&mut self.corrections) {
             let Some(known) = membership.replication(group) else { continue };
             if (correction.term, correction.revision) > (known.term, known.revision) {

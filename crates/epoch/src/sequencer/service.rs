@@ -30,7 +30,7 @@ use super::rebuild::{absorb, skips_after_loss};
 use super::{GROUP, voter};
 use crate::lease::register::Register;
 use crate::relay::HEARTBEAT;
-use crate::relay::messages::{Attendance, Parcel};
+use crate::relay::messages::{Attendance, NodeSet, Parcel};
 use crate::state::State;
 use crate::timeline::Frames;
 use crate::witness::{Recall, Recollect, Testify, Witness};
@@ -344,6 +344,12 @@ impl Sequencer {
             parcels.into_iter().for_each(|parcel| leader.take_parcel(parcel, now));
         }
         self.wake.notify_one();
+    }
+
+    pub(crate) fn take_aside(&self, nodes: &NodeSet, now: Instant) {
+        if self.leader.lock().as_mut().is_some_and(|leader| leader.take_aside(nodes, now)) {
+            self.wake.notify_one();
+        }
     }
 
     pub(crate) fn take_attendance(&self, attendance: Attendance, now: Instant) {

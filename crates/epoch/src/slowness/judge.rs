@@ -150,8 +150,8 @@ impl Judge {
             }
             return;
         };
-        if usual > TOLERATED && self.debt < LATITUDE * usual {
-            // The others are no better off.
+        if usual > TOLERATED && f32::from(self.record().debt) < TOLERATED / 2.0 + usual {
+            // The others are no better off. Their standard is of their worst, so a lull of its own does not show that.
             self.sentence = None;
         } else if now >= unsteady + probation {
             self.debt = self.debt.min(TOLERATED / 2.0);
@@ -249,6 +249,18 @@ mod tests {
             [is_late(false, 150), is_late(true, 150), is_late(true, 50)],
             [true, false, true]
         );
+    }
+
+    /// It stalls six times as often as its peers, but for a lull of three seconds in every six.
+    #[test]
+    fn a_lull_acquits_nobody_while_all_are_stalling() {
+        let late = trial(9, 600, |tenth, node, judge, now| {
+            let stalls = if node == 0 { tenth % 60 < 30 } else { tenth.is_multiple_of(6) };
+            if stalls {
+                judge.note_stall(12 * MS, now);
+            }
+        });
+        assert_eq!(late.windows(2).filter(|it| it[0] != it[1]).count(), 1);
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::{join, join_all};
 use tokio::time::{Instant, sleep};
 use tributary_epoch::{LEASE, NodeId};
 use tributary_host::Bug;
@@ -184,4 +185,27 @@ async fn once_many_nodes_falter_no_write_waits_for_a_lease_and_no_read_is_stale(
         assert_eq!(holders(), 70);
     };
     assert_eq!(faults(fleet, story).await, 0);
+}
+
+/// A third of the nodes stand aside, one after another.
+#[tokio::test(start_paused = true)]
+async fn changes_of_many_nodes_share_few_memberships() {
+    let stage = stage(100, None).await;
+    let (fleet, last) = (&stage.fleet, outsider(&stage.fleet));
+    let witness = fleet.node(root(fleet)).unwrap().cluster;
+    let stand_aside = async |turn: usize| {
+        sleep(15 * turn as u32 * MS).await;
+        fleet.node(last - 2 * turn).unwrap().cluster.stand_aside().await;
+    };
+    let watch = async {
+        let (mut memberships, mut times) = (witness.watch_membership(), Vec::new());
+        while memberships.borrow_and_update().slow_nodes().len() < 33 {
+            memberships.changed().await.unwrap();
+            times.push(Instant::now());
+        }
+        times
+    };
+    let (times, _) = busy(fleet, join(watch, join_all((0..33).map(stand_aside)))).await;
+    let gaps = Vec::from_iter(times.windows(2).map(|it| it[1] - it[0]));
+    assert!(gaps.len() > 3 && gaps.iter().all(|it| (40 * MS..200 * MS).contains(it)), "{gaps:?}");
 }

@@ -130,6 +130,21 @@ async fn none_is_slow_on_a_machine_that_is_busy_for_all() {
     }
 }
 
+/// Each change would be a new membership for every node, and would move the children of any that relays.
+#[tokio::test(start_paused = true)]
+async fn a_slow_node_stays_so_through_an_election() {
+    let stage = stage_with(Layout { nodes: 12, shards: 1, ..Layout::default() }).await;
+    let (fleet, old, victim) = (&stage.fleet, root(&stage.fleet), outsider(&stage.fleet));
+    fleet.network.starve(&fleet.address(victim), Some(STARVED));
+    sleep(1000 * MS).await;
+    fleet.kill(old);
+    for _ in 0..2000 {
+        assert_eq!(slow_nodes(fleet), [victim]);
+        sleep(MS).await;
+    }
+    assert_ne!(root(fleet), old);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_voter_that_stays_slow_gives_up_its_seat_to_one_that_is_not() {
     let stage = stage_with(Layout { nodes: 7, shards: 1, ..Layout::default() }).await;

@@ -84,6 +84,22 @@ fn locks_lose_no_update_and_replay_identically() {
 }
 
 #[test]
+fn nodes_that_are_barred_from_leases_miss_no_write() {
+    let (mut failures, threads) = (Vec::new(), available_parallelism().map_or(1, NonZero::get));
+    run_all(19_000_000_000..19_000_000_012, None, threads, |it| failures.extend(it.failure()));
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn faulty_bars_are_caught() {
+    for bug in [Bug::BarredLeaseNotWaitedOut, Bug::NewRootTrustsBars] {
+        let is_caught =
+            |seed| run(seed, Some(bug)).verdict.is_err_and(|it| it.contains("would read at"));
+        assert!((19_000_000_000..19_000_000_100).any(is_caught), "{bug} goes unnoticed");
+    }
+}
+
+#[test]
 fn faulty_locks_are_caught() {
     for bug in [Bug::GrantBeforePublished, Bug::ClaimsNotAwaited, Bug::LostLockCommits] {
         let is_caught =
