@@ -91,12 +91,12 @@ fn nodes_that_are_barred_from_leases_miss_no_write() {
 }
 
 #[test]
-fn faulty_bars_are_caught() {
-    for bug in [Bug::BarredLeaseNotWaitedOut, Bug::NewRootTrustsBars] {
-        let is_caught =
-            |seed| run(seed, Some(bug)).verdict.is_err_and(|it| it.contains("would read at"));
-        assert!((19_000_000_000..19_000_000_100).any(is_caught), "{bug} goes unnoticed");
-    }
+fn a_barred_lease_that_is_not_waited_out_is_caught() {
+    let is_caught = |seed| {
+        let verdict = run(seed, Some(Bug::BarredLeaseNotWaitedOut)).verdict;
+        verdict.is_err_and(|it| it.contains("would read at"))
+    };
+    assert!((19_000_000_000..19_000_000_100).any(is_caught));
 }
 
 #[test]

@@ -237,18 +237,29 @@ async fn hand_over(fleet: &Fleet, then: impl Future) {
 }
 
 /// A node without a lease hears the last words of the old root, and nothing of the new.
+async fn miss_the_new_root(stage: Stage) -> usize {
+    let (fleet, node) = (&stage.fleet, leaseless(&stage.fleet).await);
+    let story = async {
+        lengthen_promises(fleet).await;
+        hand_over(fleet, async { fleet.network.isolate(&fleet.address(node)) }).await;
+    };
+    faults(fleet, story).await
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_new_root_waits_out_the_promises_of_the_last() {
-    let story = async |bug| {
-        let stage = stage(bug).await;
-        let (fleet, node) = (&stage.fleet, leaseless(&stage.fleet).await);
-        let story = async {
-            lengthen_promises(fleet).await;
-            hand_over(fleet, async { fleet.network.isolate(&fleet.address(node)) }).await;
-        };
-        faults(fleet, story).await
-    };
+    let story = async |bug| miss_the_new_root(stage(bug).await).await;
     assert_needs(Bug::NewRootIgnoresPromises, story).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_does_one_that_takes_that_node_to_be_barred() {
+    let story = async |bug| {
+        let mut layout = Layout { nodes: NODES, shards: 1, bug, ..Layout::default() };
+        layout.config.cluster.epochs.few_nodes = 8;
+        miss_the_new_root(stage_with(layout).await).await
+    };
+    assert_needs(Bug::NewRootTrustsBars, story).await;
 }
 
 /// A node without a lease misses the last words of the old root. The new one can release nothing, since another is paused.
