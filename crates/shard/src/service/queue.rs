@@ -124,41 +124,22 @@ impl Job {
     }
 
     pub fn vote(canvass: Canvass, responder: Responder<Canvass>) -> (ShardId, Job) {
-        let Canvass {
-            shard,
-            catalog,
-            age,
-            locks,
-            patient,
-            is_sure,
-            is_repeat,
-            prepare,
-            cutoff,
-            expires,
-            clock,
-            pass,
-        } = canvass;
-        let watch = Watch { clock, expires, reading: None };
-        let transaction = prepare.transaction.clone();
-        let command = Command::PrepareByTable { prepare, is_in_line: false };
-        (
-            shard,
-            Job::Vote(Candidate {
-                command,
-                transaction,
-                catalog,
-                age,
-                locks,
-                patient,
-                is_sure,
-                is_repeat,
-                cutoff,
-                pass,
-                bar: None,
-                watch,
-                responder,
-            }),
-        )
+        let candidate = Candidate {
+            transaction: canvass.prepare.transaction.clone(),
+            command: Command::PrepareByTable { prepare: canvass.prepare, is_in_line: false },
+            catalog: canvass.catalog,
+            age: canvass.age,
+            locks: canvass.locks,
+            patient: canvass.patient,
+            is_sure: canvass.is_sure,
+            is_repeat: canvass.is_repeat,
+            cutoff: canvass.cutoff,
+            pass: canvass.pass,
+            bar: None,
+            watch: Watch { clock: canvass.clock, expires: canvass.expires, reading: None },
+            responder,
+        };
+        (canvass.shard, Job::Vote(candidate))
     }
 
     /// The version of the catalog that it was planned against.
