@@ -161,6 +161,12 @@ impl Batch {
         Overlay { batch: self, base }
     }
 
+    /// `None` if the batch has nothing to say of the key.
+    fn get(&self, key: &[u8]) -> Option<Option<&[u8]>> {
+        let written = self.find(key).map(|number| self.entry(number).value);
+        written.or_else(|| self.erases(key).then_some(None))
+    }
+
     fn erases(&self, key: &[u8]) -> bool {
         self.ranges.iter().any(|range| range.contains(key))
     }
@@ -183,12 +189,16 @@ impl Reader for Overlay<'_> {
     }
 
     fn peek(&self, key: &[u8], visit: &mut dyn FnMut(&[u8])) -> Result<()> {
-        match self.batch.find(key) {
-            Some(number) => _ = self.batch.entry(number).value.map(visit),
-            None if self.batch.erases(key) => {}
+        match self.batch.get(key) {
+            Some(value) => _ = value.map(visit),
             None => self.base.peek(key, visit)?,
         }
         Ok(())
+    }
+
+    fn multi_get(&self, keys: &[&[u8]]) -> Result<Vec<Option<Bytes>>> {
+        let own = |key: &[u8]| Ok(self.batch.get(key).map(|it| it.map(Bytes::copy_from_slice)));
+        crate::get_through(keys, own, |keys| self.base.multi_get(keys))
     }
 
     fn prefetch(&self, prefixes: &[u64]) {

@@ -18,6 +18,7 @@ pub mod parcel;
 mod range;
 mod rocks;
 mod scratch;
+mod spare;
 mod waiting;
 
 use std::collections::VecDeque;
@@ -33,6 +34,7 @@ pub use parcel::{Packer, Pairs, ParcelId};
 pub use range::{KeyRange, successor};
 pub use rocks::{RocksStore, note_clients};
 pub use scratch::Scratch;
+pub use spare::Spare;
 pub use waiting::{Wait, Waits, disk_reads, need_thread, read_each, while_wanted, without_waiting};
 
 /// The length of the key prefix that filters are built on.
@@ -122,6 +124,20 @@ fn copy_of(reader: &impl Reader, key: &[u8]) -> Result<Option<Bytes>> {
     Ok(value)
 }
 
+/// [`Reader::multi_get`], for a layer that knows some keys by itself, and asks what is `below` for the others together.
+fn get_through(
+    keys: &[&[u8]],
+    mut own: impl FnMut(&[u8]) -> Result<Option<Option<Bytes>>>,
+    below: impl FnOnce(&[&[u8]]) -> Result<Vec<Option<Bytes>>>,
+) -> Result<Vec<Option<Bytes>>> {
+    let known: Vec<_> = keys.iter().map(|key| own(key)).collect::<Result<_>>()?;
+    let open = keys.iter().zip(&known).filter(|(_, value)| value.is_none());
+    let open = Vec::from_iter(open.map(|(key, _)| *key));
+    let mut found = if open.is_empty() { Vec::new() } else { below(&open)? }.into_iter();
+    let value = |known: Option<_>| known.or_else(|| found.next()).expect("each key has an answer");
+    Ok(known.into_iter().map(value).collect())
+}
+
 /// For many scans in a row, which then share the cost of setting one up.
 pub trait Cursor {
     /// Visits the keys in `start..end`. A scan sees each batch whole or not at all. It sees those
@@ -140,6 +156,11 @@ pub trait Store: Reader {
 
     /// From now on, leaves this much of the memory of [`Store::for_lookups`] to something else.
     fn lend_cache(&self, _bytes: usize) {}
+
+    /// Where a cache in front of it may offer it some of its own memory.
+    fn spare(&self) -> Arc<Spare> {
+        Arc::default()
+    }
 
     /// The store as it is now, for as long as the result is kept. Cheap.
     fn snapshot(&self) -> Arc<dyn Reader>;

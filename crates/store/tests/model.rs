@@ -65,6 +65,10 @@ fn stage(writes: &[Write], model: &mut Model) -> Batch {
 }
 
 fn assert_reads_as(reader: &dyn Reader, model: &Model, probes: &[(Vec<u8>, Vec<u8>, usize)]) {
+    let keys = Vec::from_iter(probes.iter().flat_map(|(one, other, _)| [&one[..], &other[..]]));
+    let values = reader.multi_get(&keys).unwrap();
+    let expected = keys.iter().map(|key| model.get(*key).map(Vec::as_slice));
+    assert!(values.iter().map(Option::as_deref).eq(expected));
     let mut cursor = reader.cursor();
     for (start, other, limit) in probes {
         assert_eq!(reader.get(start).unwrap().as_deref(), model.get(start).map(Vec::as_slice));

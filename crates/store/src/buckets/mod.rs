@@ -53,11 +53,17 @@ fn end_of(prefix: Prefix) -> [u8; PREFIX_LEN + 1] {
 impl BucketCache {
     /// Puts a cache of this many bytes in front of `store`. All writes must then go through it.
     pub fn new(store: Arc<dyn Store>, bytes: usize) -> Self {
-        Self(Lookups { store, buckets: Table::new(bytes) })
+        Self(Lookups { buckets: Table::new(bytes, store.spare()), store })
     }
 }
 
 impl Lookups {
+    /// What `read` makes of a key's value, if it has one. `None` if no cached bucket knows.
+    fn cached<T>(&self, key: &[u8], read: impl FnOnce(&[u8]) -> T) -> Option<Option<T>> {
+        let read = |bytes: &[u8]| Some(Bucket::new(bytes).get(&key[PREFIX_LEN..])?.map(read));
+        self.buckets.get(prefix_of(key)?, read).ok()
+    }
+
     /// [`Bucket::scan`], loading the bucket if need be.
     fn scan_bucket(&self, prefix: Prefix, scan: Scan, visit: &mut Visitor) -> Result<Scanned> {
         let read = |bytes: &[u8]| {
@@ -192,10 +198,14 @@ impl Reader for BucketCache {
 
     /// Uses a bucket that happens to be cached, but loads none: most such reads are for a write.
     fn peek(&self, key: &[u8], visit: &mut dyn FnMut(&[u8])) -> Result<()> {
-        let read =
-            |bytes: &[u8]| Some(Bucket::new(bytes).get(&key[PREFIX_LEN..])?.map(&mut *visit));
-        let cached = prefix_of(key).and_then(|prefix| self.0.buckets.get(prefix, read).ok());
+        let cached = self.0.cached(key, &mut *visit);
         if cached.is_some() { Ok(()) } else { self.0.store.peek(key, visit) }
+    }
+
+    fn multi_get(&self, keys: &[&[u8]]) -> Result<Vec<Option<Bytes>>> {
+        self.0.buckets.prefetch_sets(keys.iter().filter_map(|key| prefix_of(key)));
+        let own = |key: &[u8]| Ok(self.0.cached(key, Bytes::copy_from_slice));
+        crate::get_through(keys, own, |keys| self.0.store.multi_get(keys))
     }
 
     fn cursor(&self) -> Box<dyn Cursor + '_> {

@@ -7,16 +7,21 @@
 //! A key lives in one of the ways of its set. A hand sweeps the sets to keep the budget, and takes
 //! what has no credit left from being read.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU8, AtomicUsize};
 
 use parking_lot::RwLock;
 use prefetch_index::prefetch_index;
 
+use crate::Spare;
+
 /// As many as fit, with their tags and credits, in a set's two cache lines.
 const WAYS: usize = 6;
 /// The share of the budget that the sets take.
 const SETS_ONE_IN: usize = 16;
+/// The share of what is not lent that the store beneath may have.
+const SPARE_ONE_IN: usize = 2;
 /// Each value is stored after its key.
 const KEY_BYTES: usize = size_of::<u64>();
 /// The size of a processor's cache line.
@@ -33,6 +38,7 @@ pub struct Table {
     capacity: usize,
     used: AtomicUsize,
     lent: AtomicUsize,
+    spare: Arc<Spare>,
     hand: AtomicUsize,
 }
 
@@ -111,20 +117,24 @@ impl Set {
 }
 
 impl Table {
-    pub fn new(bytes: usize) -> Self {
+    pub fn new(bytes: usize, spare: Arc<Spare>) -> Self {
         let sets = (bytes / SETS_ONE_IN / size_of::<Lines>()).max(1);
-        Self {
+        let table = Self {
+            spare,
             sets: std::iter::repeat_with(Lines::default).take(sets).collect(),
             capacity: bytes - bytes / SETS_ONE_IN,
             used: AtomicUsize::new(0),
             lent: AtomicUsize::new(0),
             hand: AtomicUsize::new(0),
-        }
+        };
+        table.lend(0);
+        table
     }
 
     /// Takes this much off the budget, in place of what was taken before.
     pub fn lend(&self, bytes: usize) {
         self.lent.store(bytes, Relaxed);
+        self.spare.offer(self.capacity.saturating_sub(bytes) / SPARE_ONE_IN);
         self.make_room();
     }
 
@@ -223,7 +233,8 @@ impl Table {
         /// Some microseconds' worth.
         const MOST_SETS: usize = 256;
         for _ in 0..MOST_SETS {
-            if self.used.load(Relaxed) <= self.capacity.saturating_sub(self.lent.load(Relaxed)) {
+            let gone = self.lent.load(Relaxed) + self.spare.taken();
+            if self.used.load(Relaxed) <= self.capacity.saturating_sub(gone) {
                 return;
             }
             let mut set = self.sets[self.hand.fetch_add(1, Relaxed) % self.sets.len()].0.write();
@@ -249,7 +260,7 @@ mod tests {
 
     #[test]
     fn a_stream_of_cold_keys_neither_passes_the_budget_nor_flushes_the_hot_ones() {
-        let (table, mut hits) = (Table::new(1 << 20), 0);
+        let (table, mut hits) = (Table::new(1 << 20, Arc::default()), 0);
         for cold in 1000..21_000 {
             load(&table, cold, 3000);
             hits += usize::from(load(&table, cold % 200, 20));
@@ -259,8 +270,20 @@ mod tests {
     }
 
     #[test]
+    fn it_does_without_what_the_store_takes_and_offers_less_once_it_has_lent() {
+        let spare = Arc::<Spare>::default();
+        let table = Table::new(1 << 20, spare.clone());
+        let offered = spare.offered();
+        spare.take(offered);
+        (0..2000).for_each(|key| _ = load(&table, key, 1000));
+        assert!(offered > 0 && table.used.load(Relaxed) + offered <= table.capacity + 16_000);
+        table.lend(table.capacity);
+        assert_eq!(spare.offered(), 0);
+    }
+
+    #[test]
     fn a_value_that_was_read_before_an_update_is_not_let_in() {
-        let table = Table::new(1 << 20);
+        let table = Table::new(1 << 20, Arc::default());
         let version = table.get(7, |_| Some(())).unwrap_err();
         table.update(7, |_| unreachable!("it is not held"));
         table.insert(7, b"old", version);

@@ -15,9 +15,9 @@ use bytes::Bytes;
 use rocksdb::perf::{PerfStatsLevel, set_perf_stats};
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, BlockBasedTablePinningTier, BottommostLevelCompaction,
-    Cache, CompactOptions, DB, DBCompressionType, DataBlockIndexType, Env, ErrorKind,
-    IngestExternalFileOptions, LiveFile, Options, ReadOptions, SliceTransform, Snapshot,
-    SstFileWriter, WriteBatch, WriteOptions, properties,
+    Cache, CompactOptions, DB, DBCompressionType, DEFAULT_COLUMN_FAMILY_NAME, DataBlockIndexType,
+    Env, ErrorKind, IngestExternalFileOptions, LiveFile, Options, ReadOptions, SliceTransform,
+    Snapshot, SstFileWriter, WriteBatch, WriteOptions, properties,
 };
 
 use super::buffer::Buffer;
@@ -93,7 +93,8 @@ impl Disk {
         let mut unlogged = WriteOptions::default();
         unlogged.disable_wal(true);
         // No insert hints: RocksDB shares one between a batch's keys and its ranges, and loses keys.
-        let db = Arc::new(DB::open(&options, dir)?);
+        let family = [(DEFAULT_COLUMN_FAMILY_NAME, options.clone())];
+        let db = Arc::new(DB::open_cf_with_opts(&options, dir, family)?);
         Ok(Self {
             db,
             cache,
@@ -284,6 +285,15 @@ impl Disk {
         let value = noting(self.db.path(), self.db.get_pinned(key))?;
         value.as_deref().map(visit);
         Ok(())
+    }
+
+    /// Each file is asked once for many keys, and its filter comes from memory for all of them together.
+    pub fn multi_get(&self, keys: &[&[u8]]) -> Result<Vec<Option<Bytes>>> {
+        stop_counting();
+        let family = self.db.cf_handle(DEFAULT_COLUMN_FAMILY_NAME).expect("it was opened by name");
+        let values = self.db.batched_multi_get_cf(family, keys.iter().copied(), false);
+        let values = values.into_iter().map(|value| noting(self.db.path(), value));
+        values.map(|value| Ok(value?.as_deref().map(Bytes::copy_from_slice))).collect()
     }
 
     /// For scans within `start..end`, of the disk as it is now.

@@ -93,6 +93,12 @@ pub fn for_disk(batch: &Batch) -> Option<Batch> {
     Some(stored)
 }
 
+/// Whether it is stored abridged.
+#[inline]
+pub fn is_long(key: &[u8]) -> bool {
+    key.len() > KEPT
+}
+
 /// [`Reader::peek`](crate::Reader::peek), by something that reads stored keys.
 #[inline]
 pub fn peek(
@@ -100,7 +106,7 @@ pub fn peek(
     visit: &mut dyn FnMut(&[u8]),
     read: impl Fn(&[u8], &mut dyn FnMut(&[u8])) -> Result<()>,
 ) -> Result<()> {
-    if key.len() <= KEPT {
+    if !is_long(key) {
         return read(key, visit);
     }
     let mut unpacked = Ok(());

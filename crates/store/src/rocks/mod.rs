@@ -45,7 +45,8 @@ use crate::block::Entry;
 use crate::corruption::Inspection;
 use crate::waiting::{Wait, lock_to_read, unless_refused, waiting};
 use crate::{
-    Batch, Cursor, Error, KeyRange, Order, Packer, Pairs, ParcelId, Reader, Result, Store, Visitor,
+    Batch, Cursor, Error, KeyRange, Order, Packer, Pairs, ParcelId, Reader, Result, Spare, Store,
+    Visitor,
 };
 
 /// A batch this large is a bulk write, if enough of them come.
@@ -79,6 +80,8 @@ struct Shared {
     /// What the buffer and the charts may each take, and how much more the cache lends each.
     share: usize,
     loan: AtomicUsize,
+    /// For charts that need still more.
+    spare: Arc<Spare>,
     hurry: Hurry,
     deleted: Deleted,
     /// What the saver met, for the next writer to report.
@@ -120,6 +123,7 @@ impl RocksStore {
             saving: Mutex::default(),
             share,
             loan: 0.into(),
+            spare: Arc::default(),
             hurry,
             deleted: Deleted::default(),
             failure: OnceLock::new(),
@@ -197,8 +201,10 @@ impl Shared {
                 _ = self.failure.set(error);
                 return;
             }
-            let chart_bytes = self.share + self.loan.load(Relaxed);
-            if self.hurry.is_set() || !self.atlas.draw_next(chart_bytes, &mut self.hurry.pace()) {
+            self.spare.take(self.atlas.bytes().saturating_sub(self.own_chart_bytes()));
+            if self.hurry.is_set()
+                || !self.atlas.draw_next(self.chart_bytes(), &mut self.hurry.pace())
+            {
                 std::thread::park_timeout(CHORES_INTERVAL);
             }
         }
@@ -217,6 +223,7 @@ impl Shared {
         }
         // Idle iterators and charts would pin files that have been compacted away.
         self.atlas.prune(&self.disk);
+        self.atlas.shed(self.chart_bytes());
         self.renew_access();
         Ok(())
     }
@@ -224,6 +231,18 @@ impl Shared {
     /// For taking buffers and a way to read the disk that belong together.
     fn at_once<T>(&self, take: impl FnOnce(&Layers) -> T) -> Result<T> {
         Ok(take(&*lock_to_read(&self.layers)?))
+    }
+
+    /// Shows `visit` a stored key's value, if it has one, and says so, unless only RocksDB can tell.
+    fn peek_directly(&self, key: &[u8], visit: &mut dyn FnMut(&[u8])) -> Result<bool> {
+        let layers = lock_to_read(&self.layers)?;
+        if let Some(buffered) = layers.buffers().find_map(|buffer| buffer.get(key)) {
+            buffered.map(visit);
+            return Ok(true);
+        }
+        let files = layers.access.files.get().cloned();
+        drop(layers);
+        unless_refused(Ok(files.and_then(|files| files.peek(key, visit)).is_some()))
     }
 
     fn is_closing(&self) -> bool {
@@ -245,6 +264,14 @@ impl Shared {
 
     fn buffer_bytes(&self) -> usize {
         MAX_BUFFER_BYTES.min(self.share + self.loan.load(Relaxed))
+    }
+
+    fn own_chart_bytes(&self) -> usize {
+        self.share + self.loan.load(Relaxed)
+    }
+
+    fn chart_bytes(&self) -> usize {
+        self.own_chart_bytes() + self.spare.offered()
     }
 
     fn renew_access(&self) {
@@ -322,17 +349,22 @@ impl Reader for RocksStore {
     }
 
     fn peek(&self, key: &[u8], visit: &mut dyn FnMut(&[u8])) -> Result<()> {
-        long_keys::peek(key, visit, |key, visit| {
-            let layers = lock_to_read(&self.shared.layers)?;
-            if let Some(buffered) = layers.buffers().find_map(|buffer| buffer.get(key)) {
-                buffered.map(visit);
-                return Ok(());
-            }
-            let files = layers.access.files.get().cloned();
-            drop(layers);
-            let direct = unless_refused(Ok(files.and_then(|files| files.peek(key, visit))))?;
-            direct.map_or_else(|| self.shared.disk.peek(key, visit), Ok)
+        long_keys::peek(key, visit, |key, visit| match self.shared.peek_directly(key, visit)? {
+            true => Ok(()),
+            false => self.shared.disk.peek(key, visit),
         })
+    }
+
+    fn multi_get(&self, keys: &[&[u8]]) -> Result<Vec<Option<Bytes>>> {
+        let own = |key: &[u8]| {
+            if long_keys::is_long(key) {
+                return self.get(key).map(Some);
+            }
+            let mut value = None;
+            let mut copy = |found: &[u8]| value = Some(Bytes::copy_from_slice(found));
+            Ok(self.shared.peek_directly(key, &mut copy)?.then_some(value))
+        };
+        crate::get_through(keys, own, |keys| self.shared.disk.multi_get(keys))
     }
 
     fn cursor(&self) -> Box<dyn Cursor + '_> {
@@ -403,6 +435,10 @@ impl Store for RocksStore {
 
     fn for_lookups(&self) -> &dyn Reader {
         self
+    }
+
+    fn spare(&self) -> Arc<Spare> {
+        self.shared.spare.clone()
     }
 
     fn snapshot(&self) -> Arc<dyn Reader> {

@@ -40,6 +40,12 @@ fn prefix_of(key: &[u8]) -> u64 {
     u64::from_be_bytes(crate::padded(key))
 }
 
+/// A read needs the charts of all the runs, and the upper ones keep being replaced. So the last run, which is most of
+/// the store, gets no more once all take this much.
+fn for_last_run(most_bytes: usize) -> usize {
+    most_bytes / 3 * 2
+}
+
 /// The latest list of files, whose charts outlive it in the next.
 #[derive(Default)]
 pub struct Atlas {
@@ -53,6 +59,7 @@ pub struct Files {
     runs: Vec<Vec<Listed>>,
 }
 
+#[derive(Clone)]
 struct Listed {
     /// The prefixes of its first and last key, counting the ends of deleted ranges.
     first: u64,
@@ -70,6 +77,10 @@ struct File {
 }
 
 impl File {
+    fn chart_bytes(&self) -> usize {
+        self.chart.get().and_then(Option::as_ref).map_or(0, Chart::bytes)
+    }
+
     /// How much reads want a chart of it, for its size.
     fn demand(&self) -> usize {
         let wanted = if self.chart.get().is_none() { self.wanted.load(Relaxed) } else { 0 };
@@ -96,17 +107,34 @@ impl Atlas {
         }
     }
 
+    /// The memory that its charts take.
+    pub fn bytes(&self) -> usize {
+        self.latest.lock().1.chart_bytes()
+    }
+
+    /// Forgets charts of the last run until all take `most_bytes`, but none that would be drawn again at once.
+    pub fn shed(&self, most_bytes: usize) {
+        let mut latest = self.latest.lock();
+        let mut used = latest.1.chart_bytes();
+        let mut runs = if used > most_bytes { latest.1.runs.clone() } else { return };
+        runs.last_mut().expect("only files have charts").retain(|listed| {
+            let without = used - listed.file.chart_bytes();
+            let is_shed = used > most_bytes && (for_last_run(most_bytes)..used).contains(&without);
+            used = if is_shed { without } else { used };
+            !is_shed
+        });
+        // With no version, this list is never read by. The next has those files afresh.
+        *latest = (None, Arc::new(Files { runs }));
+    }
+
     /// Charts the file that is most in demand, unless charts take `most_bytes` already. Says whether it did.
     pub fn draw_next(&self, most_bytes: usize, pace: &mut Pace) -> bool {
         let files = self.latest.lock().1.clone();
-        let charts = files.each().filter_map(|file| file.chart.get()?.as_ref());
-        let used: usize = charts.map(Chart::bytes).sum();
-        // A read needs the charts of all the runs, and the upper ones keep being replaced. So the
-        // last run, which is most of the store, leaves room for them.
+        let used = files.chart_bytes();
         let Some((last, upper)) = files.runs.split_last().filter(|_| used < most_bytes) else {
             return false;
         };
-        let runs = upper.iter().chain((used < most_bytes / 3 * 2).then_some(last));
+        let runs = upper.iter().chain((used < for_last_run(most_bytes)).then_some(last));
         let due = runs.flatten().map(|listed| &listed.file).filter(|file| file.demand() > 0);
         let next = due.max_by_key(|file| file.demand());
         next.inspect(|it| _ = it.chart.set(Chart::draw(&it.path, it.bytes, pace))).is_some()
@@ -119,6 +147,10 @@ type Found<'a> = SmallVec<[(&'a Chart, Range<usize>); 4]>;
 impl Files {
     fn each(&self) -> impl Iterator<Item = &Arc<File>> {
         self.runs.iter().flatten().map(|listed| &listed.file)
+    }
+
+    fn chart_bytes(&self) -> usize {
+        self.each().map(|file| file.chart_bytes()).sum()
     }
 
     /// RocksDB lists them level by level, in the order in which its own reads ask them.

@@ -165,3 +165,26 @@ fn large_batches_that_move_entries_stay_in_the_buffer() {
     assert!(store.shared.disk.version_in_files().is_some(), "a memtable has them");
     assert_eq!(store.get(&key(7, 40)).unwrap().unwrap()[..], [0; 20]);
 }
+
+#[test]
+fn charts_are_shed_to_fit_and_the_next_list_still_has_every_file() {
+    let (dir, rng) = (tempfile::tempdir().unwrap(), &mut SmallRng::seed_from_u64(2));
+    let (disk, atlas) =
+        (Disk::open(dir.path(), 8 << 20, &Hurry::default()).unwrap(), Atlas::default());
+    disk.set_file_bytes(64 << 10).unwrap();
+    for _ in 0..4 {
+        let batch = some_batch(rng);
+        disk.write(std::iter::empty(), batch.entries(), 0).unwrap();
+        disk.flush().unwrap();
+    }
+    disk.compact(&KeyRange::new(key(0, 0), key(BUCKETS, 0)));
+    let (files, most) = (charted(&atlas, &disk).each().count(), atlas.bytes() / 2);
+    atlas.shed(most);
+    assert!((for_last_run(most)..=most).contains(&atlas.bytes()));
+
+    let listed = atlas.list(&disk).unwrap();
+    assert_eq!(listed.each().count(), files);
+    let (scans, _) = compare(&listed, &disk, rng);
+    assert!(scans > 0 && scans < BUCKETS * 3 / 4, "{scans}");
+    assert!(!atlas.draw_next(most, &mut Hurry::default().pace()), "nothing is drawn in vain");
+}
