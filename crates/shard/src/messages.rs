@@ -16,8 +16,8 @@ use tributary_schema::{Definition, KeyHash, SourceId, Window};
 
 use crate::locks::wire::{Exchange, Heard, Pass};
 use crate::{
-    Abridged, Extract, KeyChanges, KeyRange, Labelled, Locks, Page, PlaceChanges, Prepare,
-    ReadClass, ReadFailure, Request, Selection, Sieve, Target, TenancyId, WriteResult,
+    Extract, KeyChanges, KeyRange, Labelled, Locks, Page, PlaceChanges, Prepare, Pulled, ReadClass,
+    ReadFailure, Request, Selection, Sieve, Target, TenancyId, WriteResult,
 };
 
 /// How long a caller waits for the answer to a [`Read`] that is not bulky.
@@ -122,13 +122,13 @@ impl Question {
     }
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(crate) enum Answer {
     Lookup(Vec<Window>),
     Index(Labelled),
     Scan(Page),
     Extract(Epoch, Extract),
-    Changes(Abridged),
+    Changes(Pulled),
     Places(Vec<PlaceChanges>),
     Fence {
         applied: Position,

@@ -14,7 +14,8 @@ use tributary_epoch::{
 };
 pub use tributary_schema::KeyChanges;
 use tributary_schema::{
-    Blob, Catalog, Change, Definition, Delta, KeyHash, SourceId, Table, TableId, Upsert, Window,
+    Blob, Catalog, Change, ChangeList, Definition, Delta, KeyHash, SourceId, Table, TableId,
+    Upsert, Window,
 };
 use tributary_value::{Expr, Row, SqlError, Value, key};
 
@@ -540,11 +541,24 @@ impl Selection {
 }
 
 /// What a span changed of some keys, but for those that are cheaper to read again than to follow.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Abridged {
     pub changes: Vec<KeyChanges>,
     /// None of their changes is among the others.
     pub left_out: Vec<(SourceId, KeyHash)>,
+}
+
+/// The same as a shard makes and sends it, with no allocation for any key.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Pulled {
+    pub changes: ChangeList,
+    pub left_out: Vec<(SourceId, KeyHash)>,
+}
+
+impl From<Pulled> for Abridged {
+    fn from(Pulled { changes, left_out }: Pulled) -> Self {
+        Self { changes: changes.iter().map(KeyChanges::from).collect(), left_out }
+    }
 }
 
 /// What a lookup reads.

@@ -9,7 +9,7 @@ use tributary_schema::{KeyHash, SourceId};
 
 use super::{Fetcher, ReadClass, ReadError};
 use crate::messages::{Answer, Question};
-use crate::{Abridged, KeyChanges, Selection, Sieve};
+use crate::{KeyChanges, Pulled, Selection, Sieve};
 
 /// The size of a portion that needs no more time than any bulky read.
 pub(super) const USUAL_ROOM: usize = 8 << 20;
@@ -71,7 +71,7 @@ pub(crate) async fn pull(
     span: &Span,
     selection: Selection,
     may_abridge: bool,
-) -> Result<Abridged, ReadError> {
+) -> Result<Pulled, ReadError> {
     let question = Question::Changes { span: span.clone(), selection, may_abridge };
     match fetcher.fetch([(span.shard, question)], ReadClass::Maintenance).await?.remove(0) {
         Answer::Changes(pulled) => Ok(pulled),

@@ -278,16 +278,16 @@ impl Shards {
         span: &Span,
         selection: Selection,
     ) -> Result<Vec<KeyChanges>, ReadError> {
-        Ok(changes::pull(&self.0.fetcher, span, selection, false).await?.changes)
+        Ok(Abridged::from(changes::pull(&self.0.fetcher, span, selection, false).await?).changes)
     }
 
     /// The same for a caller that can read a key again.
-    pub fn abridged_changes(
+    pub async fn abridged_changes(
         &self,
         span: &Span,
         selection: Selection,
-    ) -> impl Future<Output = Result<Abridged, ReadError>> {
-        changes::pull(&self.0.fetcher, span, selection, true)
+    ) -> Result<Abridged, ReadError> {
+        changes::pull(&self.0.fetcher, span, selection, true).await.map(Abridged::from)
     }
 
     /// An epoch that shows every write that any shard took before it had `catalog`. This waits for

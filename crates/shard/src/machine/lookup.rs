@@ -433,7 +433,8 @@ fn redo_changes(
     } else {
         let hash = |place: Option<&[u8]>| Some(u32::from_be_bytes(*place?.first_chunk()?));
         let hashes = hash(reach.after).unwrap_or(0)..=hash(reach.through).unwrap_or(u32::MAX);
-        for (hash, changed) in list.named(&[names_within(source.id, &hashes)]) {
+        for mention in list.mentions(&[names_within(source.id, &hashes)]) {
+            let ((_, hash), changed) = (mention.name, mention.open());
             redo(window, &[&hash.shard_hash().to_be_bytes(), changed.key].concat(), changed);
         }
     }

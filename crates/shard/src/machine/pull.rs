@@ -7,24 +7,26 @@ use std::cell::LazyCell;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
+use prefetch_index::prefetch_index;
 use tributary_epoch::{Position, Span};
-use tributary_schema::{Blob, KeyChangesRef, KeyHash, SourceId};
+use tributary_schema::{Blob, ChangeList, KeyChangesRef, KeyHash, SourceId};
 use tributary_store::need_thread;
 
-use super::log::{Keyed, Logged, Member, Name, Prepares, Reach, Untold};
+use super::log::{Keyed, Logged, Member, Mention, Name, Prepares, Reach, Untold};
 use super::reader::{Answer, Reader, known};
 use super::report;
 use super::status::{Stage, Status};
-use crate::{Abridged, KeyChanges, KeyRange, PlaceChanges, ReadFailure, Selection, Sieve};
+use crate::{KeyChanges, KeyRange, PlaceChanges, Pulled, ReadFailure, Selection, Sieve};
 
 /// Netting and copying so many changes takes a thread about a millisecond.
 const PROMPT_CHANGES: usize = 4096;
 /// And naming so many keys.
 const PROMPT_KEYS: usize = 64 << 10;
-/// An answer with more changes than the first is [abridged](Abridged) by the keys that have more than the second.
+/// An answer with more changes than the first is [abridged](crate::Abridged) by the keys that have more than the second.
 /// If it is of named keys, and that is not enough, it is abridged by all.
 const MOST_UNABRIDGED: (usize, usize) = (32 << 10, 512);
+/// A list makes room for one ordinary row in each change, and a large write's mostly have two.
+const ROWS_TO_A_CHANGE: usize = 2;
 /// Of further rounds than so many bytes of them, a pull keeps only what it was asked for.
 const HELD_BYTES: usize = 256 << 20;
 
@@ -38,6 +40,12 @@ impl Entries {
             true => record.prepared_changes(),
             false => Some(record.plain_changes()),
         })
+    }
+
+    /// The most shards that any of the transactions has.
+    fn shards_of_a_write(&self) -> usize {
+        let prepared = self.0.iter().flat_map(|(record, _)| &record.prepared);
+        prepared.map(|it| it.transaction.participants.len()).fold(1, usize::max)
     }
 
     fn untold(&self) -> impl Iterator<Item = &Untold> {
@@ -60,7 +68,7 @@ impl Reader {
         self.read_span(span, selection, |entries, status| {
             entries.check_told(selection)?;
             let (names, mut found, mut count) = (names(selection), Vec::new(), 0);
-            for (_, changes) in entries.lists().flat_map(|list| list.named(&names)) {
+            for changes in entries.lists().flat_map(|list| list.named(&names)) {
                 self.count(changes, &mut count)?;
                 found.push(changes);
             }
@@ -68,22 +76,33 @@ impl Reader {
         })
     }
 
-    /// The same for a caller that can read a key again. A ranking that shows ten rows would otherwise cost every node
-    /// all the changes of a large write, just as that shows.
-    pub fn abridged_changes(&self, span: &Span, selection: &Selection) -> Answer<Abridged> {
+    /// The same in order of name, for a caller that can read a key again. A ranking that shows ten rows would
+    /// otherwise cost every node all the changes of a large write, just as that shows.
+    pub fn abridged_changes(&self, span: &Span, selection: &Selection) -> Answer<Pulled> {
         self.read_span(span, selection, |entries, status| {
             entries.check_told(selection)?;
             let (names, mut found) = (names(selection), Vec::new());
-            for named in entries.lists().flat_map(|list| list.named(&names)) {
-                found.push(named);
+            for mention in entries.lists().flat_map(|list| list.mentions(&names)) {
+                found.push(mention);
                 if found.len() == PROMPT_CHANGES {
                     need_thread()?;
                 }
             }
-            let (left_out, mut count) = (take_out_crowded(&mut found, selection), 0);
-            found.iter().try_for_each(|(_, changes)| self.count(*changes, &mut count))?;
-            let changes = report::net(found.into_iter().map(|it| it.1).collect(), &status.catalog);
-            Ok(Abridged { changes: changes.ok_or(ReadFailure::Gone)?, left_out })
+            found.sort_by_key(|it| it.name);
+            let (mut kept, left_out) = abridge(&found, selection, entries.shards_of_a_write());
+            let mut count = 0;
+            kept.iter().try_for_each(|(_, changes)| self.count(*changes, &mut count))?;
+            kept.iter().for_each(|(_, changes)| prefetch(*changes));
+            let mut changes = ChangeList::with_capacity(ROWS_TO_A_CHANGE * count);
+            for namesakes in kept.chunk_by_mut(|a, b| a.0 == b.0) {
+                let source = status.catalog.sources.get(&namesakes[0].1.source);
+                let source = source.ok_or(ReadFailure::Gone)?;
+                namesakes.sort_by_key(|(_, it)| it.key);
+                for run in namesakes.chunk_by(|a, b| a.1.key == b.1.key) {
+                    report::push_net(run.iter().map(|it| it.1), source, &mut changes);
+                }
+            }
+            Ok(Pulled { changes, left_out })
         })
     }
 
@@ -146,7 +165,7 @@ impl Reader {
             let (plain, prepares) = self.unlapsed(span, &all, status)?;
             let (names, mut hashes, mut seen) = (names(&all), Vec::new(), 0);
             let mut sift = |entries: Entries| -> Answer<()> {
-                let told = entries.lists().flat_map(|list| list.named(&names)).map(|it| it.0);
+                let told = entries.lists().flat_map(|it| it.mentions(&names)).map(|it| it.name.1);
                 let untold = entries.untold().filter(|(it, _)| *it == source);
                 for hash in told.chain(untold.flat_map(|(_, keys)| keys.hashes()).copied()) {
                     hashes.extend(among.passes(hash).then_some(hash));
@@ -256,24 +275,39 @@ impl Reader {
     }
 }
 
-/// Returns the names of the keys that an [`Abridged`] answer leaves out, in order.
-fn take_out_crowded(found: &mut Vec<(KeyHash, KeyChangesRef)>, selection: &Selection) -> Vec<Name> {
+/// Of the keys that were `found`, in order of name: those that an [abridged](crate::Abridged) answer has, and the names
+/// of the others. A caller pulls one write from each of its `shards`, so each has a share of what it may cost.
+fn abridge<'a>(
+    found: &[Mention<'a>],
+    selection: &Selection,
+    shards: usize,
+) -> (Vec<(Name, KeyChangesRef<'a>)>, Vec<Name>) {
     let (in_all, of_one) = MOST_UNABRIDGED;
-    if found.iter().map(|(_, it)| it.changes().len()).sum::<usize>() <= in_all {
-        return Vec::new();
+    let is_named = matches!(selection, Selection::Named { .. });
+    let in_all = if is_named { (in_all / shards).max(of_one) } else { in_all };
+    let names = || found.chunk_by(|a, b| a.name == b.name).map(|same| same[0].name);
+    let mut kept = Vec::from_iter(found.iter().map(|it| (it.name, it.open())));
+    let count = |keys: &[(Name, KeyChangesRef)]| -> usize {
+        keys.iter().map(|(_, it)| it.changes().len()).sum()
+    };
+    if count(&kept) <= in_all {
+        return (kept, Vec::new());
     }
-    let mut counts = FxHashMap::<Name, usize>::default();
-    for (hash, it) in &*found {
-        *counts.entry((it.source, *hash)).or_default() += it.changes().len();
+    let crowded = kept.chunk_by(|a, b| a.0 == b.0).filter(|same| count(same) > of_one);
+    let crowded = Vec::from_iter(crowded.map(|same| same[0].0));
+    kept.retain(|(name, _)| crowded.binary_search(name).is_err());
+    if is_named && count(&kept) > in_all {
+        (Vec::new(), names().collect())
+    } else {
+        (kept, crowded)
     }
-    let rest: usize = counts.values().filter(|count| **count <= of_one).sum();
-    if rest <= in_all || matches!(selection, Selection::Hashes { .. }) {
-        counts.retain(|_, count| *count > of_one);
-    }
-    found.retain(|(hash, it)| !counts.contains_key(&(it.source, *hash)));
-    let mut names = Vec::from_iter(counts.into_keys());
-    names.sort_unstable();
-    names
+}
+
+/// A large write's changes lie in another order than they are pulled in, and a batch can have all its misses at once.
+fn prefetch(changes: KeyChangesRef) {
+    prefetch_index(changes.key, 0);
+    let rows = changes.changes().take(1).flat_map(|it| [it.old, it.new]).flatten();
+    rows.for_each(|row| prefetch_index(row, row.len().saturating_sub(1)));
 }
 
 /// How far a replica must have applied to know all of `span`.

@@ -132,7 +132,7 @@ fn votes(record: &Record, status: &Status, mut telling: Telling) -> impl Iterato
 }
 
 /// Adds the net of what some entries, in order, did to one key, unless that is nothing.
-fn push_net<'a>(
+pub(super) fn push_net<'a>(
     mut entries: impl ExactSizeIterator<Item = KeyChangesRef<'a>>,
     source: &Source,
     into: &mut ChangeList,

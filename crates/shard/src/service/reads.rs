@@ -21,7 +21,7 @@ use tributary_value::SqlState;
 
 use super::{LocalReplica, Service, Work, Worth};
 use crate::messages::{Answer, Question, Read, Unanswered};
-use crate::{Abridged, ReadClass, ReadFailure, Reader, Status};
+use crate::{Pulled, ReadClass, ReadFailure, Reader, Status};
 
 /// How long a call waits for a replica that is just behind.
 const CATCH_UP: Duration = Duration::from_millis(25);
@@ -308,8 +308,8 @@ fn ask(reader: &Reader, question: &Question) -> Result<Answer, ReadFailure> {
             reader.abridged_changes(span, selection).map(Answer::Changes)
         }
         Question::Changes { span, selection, may_abridge: false } => {
-            let changes = reader.changes(span, selection)?;
-            Ok(Answer::Changes(Abridged { changes, left_out: Vec::new() }))
+            let changes = reader.changes(span, selection)?.into();
+            Ok(Answer::Changes(Pulled { changes, left_out: Vec::new() }))
         }
         Question::Places { span, source, ranges } => {
             reader.changes_in(span, *source, ranges).map(Answer::Places)

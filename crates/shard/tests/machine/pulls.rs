@@ -252,7 +252,14 @@ fn compare_pulls(scores: &Scores, rng: &mut StdRng) {
         let expected = plainly(&|it, key| {
             sources.contains(&it) && range.contains(&key::shard_hash_encoded(key))
         });
-        assert_eq!(reader.changes(&span, &Selection::Hashes { sources, range }), Ok(expected));
+        let selection = Selection::Hashes { sources, range };
+        let Abridged { mut changes, left_out } =
+            reader.abridged_changes(&span, &selection).unwrap().into();
+        let is_told =
+            |it: &&KeyChanges| !left_out.contains(&(it.source, KeyHash::of(it.source, &it.key)));
+        changes.sort_by(|a, b| (a.source, &a.key).cmp(&(b.source, &b.key)));
+        assert!(changes.iter().eq(expected.iter().filter(is_told)));
+        assert_eq!(reader.changes(&span, &selection), Ok(expected));
 
         let (source, key) = (others[0], whole_key(&[rng.random_range(0..GROUPS)]).key);
         let all = plainly(&|it, other| it == source && *other == *key);
@@ -314,7 +321,8 @@ fn an_abridged_pull_only_names_the_keys_that_a_large_write_crowds() {
     let pull = |hashes: &[_], span: &Span| {
         let selection = Selection::Named { hashes: hashes.to_vec(), sources: Vec::new() };
         let reader = &scores.replica.reader;
-        (reader.abridged_changes(span, &selection).unwrap(), reader.changes(span, &selection))
+        let abridged = Abridged::from(reader.abridged_changes(span, &selection).unwrap());
+        (abridged, reader.changes(span, &selection))
     };
     let (small, whole) = pull(&hashes, &second);
     assert_eq!((Ok(small.changes), small.left_out), (whole, Vec::new()));
@@ -334,7 +342,7 @@ fn an_abridged_pull_only_names_very_many_keys_that_each_changed_little() {
     let first = scores.write(scores.set_all(0));
     let both = Span { after: first.after, ..scores.write(scores.set_all(1)) };
     let mut hashes = Vec::from_iter((0..ROWS).map(|id| name(BY_ID, id)));
-    let pull = |selection| scores.replica.reader.abridged_changes(&both, &selection).unwrap();
+    let pull = |it| Abridged::from(scores.replica.reader.abridged_changes(&both, &it).unwrap());
     let named = pull(Selection::Named { hashes: hashes.clone(), sources: Vec::new() });
     hashes.sort_unstable();
     assert_eq!((named.changes, named.left_out), (Vec::new(), hashes));

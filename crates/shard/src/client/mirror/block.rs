@@ -16,11 +16,10 @@
 use std::hash::Hasher;
 use std::ops::Range;
 
-use bytes::Bytes;
 use rustc_hash::FxHasher;
 use smallvec::SmallVec;
 use tributary_schema::varint::{put, put_number, take, take_number};
-use tributary_schema::{Blob, Change, ChangeRef, Definition, Entry, Window};
+use tributary_schema::{Blob, ChangeRef, Definition, Entry, Window};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::machine::Arena;
@@ -369,7 +368,7 @@ pub fn overwrite(
 /// A row of a key that is being changed.
 pub enum Row<'a> {
     Held(&'a [u8]),
-    New(Bytes),
+    New(Vec<u8>),
 }
 
 impl AsRef<[u8]> for Row<'_> {
@@ -389,19 +388,25 @@ type Changed<'a> = SmallVec<[(&'a [u8], Row<'a>); 8]>;
 pub fn changed<'a>(
     entries: &'a [u8],
     definition: &Definition,
-    changes: impl IntoIterator<Item = &'a Change>,
+    changes: impl IntoIterator<Item = ChangeRef<'a>>,
 ) -> Result<Changed<'a>, Corrupt> {
     let mut entries: Changed = pairs(entries).map(|(place, row)| (place, Row::Held(row))).collect();
     for change in changes {
-        let found = entries.binary_search_by(|(place, _)| (**place).cmp(&change.place));
+        let found = entries.binary_search_by(|(place, _)| (**place).cmp(change.place));
         let held = found.ok().map(|at| entries[at].1.as_ref());
-        if held != change.old.as_deref() && definition.tally.is_none() {
-            return Err(Corrupt);
-        }
-        match (found, definition.apply(held, change).map(Row::New)) {
+        let row = match definition.tally {
+            None if held != change.old => return Err(Corrupt),
+            None => change.new.map(Row::Held),
+            Some(_) => definition.total(held, change).map(|total| {
+                let mut row = Vec::new();
+                total.write(&mut row);
+                Row::New(row)
+            }),
+        };
+        match (found, row) {
             (Ok(at), Some(row)) => entries[at].1 = row,
             (Ok(at), None) => drop(entries.remove(at)),
-            (Err(at), Some(row)) => entries.insert(at, (&change.place, row)),
+            (Err(at), Some(row)) => entries.insert(at, (change.place, row)),
             (Err(_), None) => {}
         }
     }
@@ -409,15 +414,16 @@ pub fn changed<'a>(
 }
 
 /// The block with changes to one key.
-pub fn apply(
-    block: &[u8],
+pub fn apply<'a>(
+    block: &'a [u8],
     definition: &Definition,
     key: &[u8],
-    changes: &[Change],
+    changes: impl IntoIterator<Item = impl Into<ChangeRef<'a>>>,
 ) -> Result<Option<Block>, Corrupt> {
     let Some(parts) = Parts::checked(block)? else { return Ok(None) };
     let Some(Body { boundary, entries }) = parts.body(key) else { return Ok(None) };
-    let within = changes.iter().filter(|it| boundary.is_none_or(|last| *it.place <= *last));
+    let changes = changes.into_iter().map(Into::into);
+    let within = changes.filter(|it| boundary.is_none_or(|last| it.place <= last));
     let entries = changed(entries, definition, within)?;
     let mut builder =
         Builder { records: Vec::with_capacity(block.len() + 128), ..Builder::default() };
@@ -433,7 +439,7 @@ pub fn apply(
 mod tests {
     use rand::rngs::SmallRng;
     use rand::{Rng, SeedableRng};
-    use tributary_schema::{Input, SourceKind, TableId};
+    use tributary_schema::{Change, Input, SourceKind, TableId};
 
     use super::*;
 

@@ -4,18 +4,19 @@
 //! for those. So in between, the keys are at two epochs, and the [`Label`] says which is at which.
 
 use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 
 use prefetch_index::prefetch_index;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tributary_epoch::{Body, Epoch};
-use tributary_schema::{Definition, Window};
+use tributary_schema::{ChangeList, Definition, KeyChangesRef, Window};
 
 use super::block::{self, Block, Corrupt};
 use super::past::Past;
 use super::plan::Layout;
+use crate::KeyRange;
 use crate::machine::Arena;
-use crate::{KeyChanges, KeyRange};
 
 /// The size of a processor's cache line.
 const LINE: usize = 64;
@@ -85,7 +86,8 @@ pub struct Edit<'a> {
 
 pub enum Changes<'a> {
     Riding(Body<'a>),
-    Pulled(Box<KeyChanges>),
+    /// By position in all that one pull brought.
+    Pulled(Arc<ChangeList>, usize),
 }
 
 /// What a lookup left undone.
@@ -195,7 +197,8 @@ impl Copy {
     pub fn edit(&mut self, definition: &Definition, edits: &[Edit], most_bytes: usize) -> u64 {
         self.prefetch(edits.iter().map(|edit| edit.hash));
         let (mut scratch, mut corrupt) = (Vec::new(), 0);
-        for Edit { hash, epoch, changes, .. } in edits {
+        for run in edits.chunk_by(Edit::goes_with) {
+            let Edit { hash, epoch, .. } = &run[0];
             let taken = self.size().bytes;
             let number = self.layout.block_of(*hash);
             let Some(old) = &mut self.blocks[number - self.first] else { continue };
@@ -205,7 +208,7 @@ impl Copy {
                     self.past.save((*epoch, *hash), key, block::sound_body(block, key));
                 }
             };
-            match changes.apply(old, definition, &mut scratch, save) {
+            match apply(run, old, definition, &mut scratch, save) {
                 Ok(None) => {}
                 Ok(new) => self.set(number, new.filter(|new| weight(new.len()) <= room)),
                 Err(Corrupt) => {
@@ -245,29 +248,46 @@ impl Copy {
     }
 }
 
-impl Changes<'_> {
-    /// Returns the block that is to replace this one, unless it can stay. `save` sees it and the key beforehand.
-    fn apply(
-        &self,
-        block: &mut [u8],
-        definition: &Definition,
-        scratch: &mut Vec<u8>,
-        mut save: impl FnMut(&[u8], &[u8]),
-    ) -> Result<Option<Block>, Corrupt> {
-        let lone = if let Changes::Riding(body) = self { body.borrow() } else { None };
-        if let Some(change @ (key, _)) = lone {
-            save(block, key);
-            if block::overwrite(block, definition, change, scratch) {
-                return Ok(None);
-            }
-        }
-        let KeyChanges { key, changes, .. } = match self {
-            Changes::Riding(body) => &body.open(),
-            Changes::Pulled(pulled) => &**pulled,
-        };
-        if lone.is_none() {
-            save(block, key);
-        }
-        block::apply(block, definition, key, changes)
+impl Edit<'_> {
+    fn pulled(&self) -> Option<KeyChangesRef<'_>> {
+        let Changes::Pulled(list, at) = &self.changes else { return None };
+        Some(list.get(*at))
     }
+
+    /// Whether one rewriting of a block can make both. A large write changes a key from every shard.
+    fn goes_with(&self, next: &Self) -> bool {
+        (self.hash, self.epoch) == (next.hash, next.epoch)
+            && self.pulled().zip(next.pulled()).is_some_and(|(a, b)| a.key == b.key)
+    }
+}
+
+/// Makes some edits that [go together](Edit::goes_with). Returns the block that is to replace this one, unless it can
+/// stay. `save` sees it and the key beforehand.
+fn apply(
+    edits: &[Edit],
+    block: &mut [u8],
+    definition: &Definition,
+    scratch: &mut Vec<u8>,
+    mut save: impl FnMut(&[u8], &[u8]),
+) -> Result<Option<Block>, Corrupt> {
+    let body = match &edits[0].changes {
+        Changes::Riding(body) => body,
+        Changes::Pulled(list, at) => {
+            let (key, pulled) = (list.get(*at).key, edits.iter().filter_map(Edit::pulled));
+            save(block, key);
+            return block::apply(block, definition, key, pulled.flat_map(|it| it.changes()));
+        }
+    };
+    let lone = body.borrow();
+    if let Some(change @ (key, _)) = lone {
+        save(block, key);
+        if block::overwrite(block, definition, change, scratch) {
+            return Ok(None);
+        }
+    }
+    let opened = body.open();
+    if lone.is_none() {
+        save(block, &opened.key);
+    }
+    block::apply(block, definition, &opened.key, &opened.changes)
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::{FuturesOrdered, FuturesUnordered};
 use parking_lot::RwLock;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 use tributary_epoch::{Epoch, Frame};
 use tributary_host::Bug;
 use tributary_schema::Source;
@@ -35,6 +35,9 @@ const FRAMES_AT_ONCE: u64 = 8;
 /// A large write's past is forgotten once it takes one part in so many of the memory, or these bytes.
 const PAST_SHARE: usize = 32;
 const MOST_PAST_BYTES: usize = 16 << 20;
+/// So a write whose past would not fit is taken only once it has settled, or after this long. Until then fills read
+/// before it, and would have to undo it for every key.
+const SETTLING_PATIENCE: Duration = Duration::from_millis(500);
 
 pub struct Feeder {
     fetcher: Arc<Fetcher>,
@@ -140,14 +143,22 @@ impl Feeder {
         label: Label,
     ) -> Option<()> {
         let sweeps = frames.iter().flat_map(|frame| frame.digest.sweeps_of(self.source.id));
-        let listed: usize = sweeps.flat_map(|it| &it.roster).map(|it| it.hashes().len()).sum();
-        let slices = listed.div_ceil(self.mirrors.config.keys_in_a_turn).max(1) as u64;
+        let listed = sweeps.flat_map(|it| &it.roster).map(|it| it.hashes().len());
+        let turn = self.mirrors.config.keys_in_a_turn;
+        let keys: usize = listed.clone().sum();
+        if keys * BLOCK_BYTES > self.most_past_bytes() && keys > turn {
+            let last = frames.iter().rfind(|it| !it.digest.sweeps_of(self.source.id).is_empty())?;
+            _ = timeout(SETTLING_PATIENCE, self.fetcher.cluster.wait_settled(last.epoch)).await;
+        }
+        let is_large = keys > turn;
+        // A slice is a turn's work for each shard, which has to search all the write's rounds for it.
+        let slices = listed.fold(1, usize::max).div_ceil(turn) as u64;
         let width = (1_u64 << 32).div_ceil(slices);
-        let patience = if slices > 1 { SLICE_PATIENCE } else { PULL_PATIENCE };
-        if slices > 1 {
+        let patience = if is_large { SLICE_PATIENCE } else { PULL_PATIENCE };
+        if is_large {
             self.copy.write().is_in_slices = true;
         }
-        let at_once = if slices > 1 { slices_at_once(&self.fetcher, frames) } else { 1 };
+        let at_once = if is_large { slices_at_once(&self.fetcher, frames) } else { 1 };
         let mut firsts =
             (u64::from(*hashes.start())..=u64::from(*hashes.end())).step_by(width as usize);
         let mut pulling = FuturesOrdered::new();
@@ -207,10 +218,14 @@ impl Feeder {
 
     fn edit(&self, copy: &mut Copy, edits: &[Edit], most_bytes: usize, reached: Label) {
         self.mirrors.meters.corrupt.add(copy.edit(&self.source.definition, edits, most_bytes));
-        if copy.past.bytes() > MOST_PAST_BYTES.min(self.mirrors.config.memory / PAST_SHARE) {
+        if copy.past.bytes() > self.most_past_bytes() {
             copy.past.forget_before(reached.ahead);
         }
         copy.label = reached;
+    }
+
+    fn most_past_bytes(&self) -> usize {
+        MOST_PAST_BYTES.min(self.mirrors.config.memory / PAST_SHARE)
     }
 
     /// Brings a seed and the copy to one epoch, and then makes it part of the copy.

@@ -15,7 +15,7 @@ use tributary_value::key;
 
 use super::copy::{Changes, Edit, News};
 use crate::client::{Fetcher, changes};
-use crate::{Abridged, KeyChanges, Selection};
+use crate::{Pulled, Selection};
 
 /// Meanwhile the label stands still, and lookups have further to roll.
 pub const PULL_PATIENCE: Duration = Duration::from_millis(200);
@@ -26,7 +26,7 @@ pub const SLICE_PATIENCE: Duration = Duration::from_secs(2);
 /// it is better to drop the blocks, which come back down the tree of donors.
 const MOST_PULLS_IN_ALL: usize = 512;
 /// Enough to hide the round trips to nodes that are busy.
-const MOST_SLICES_AT_ONCE: usize = 8;
+const MOST_SLICES_AT_ONCE: usize = 4;
 
 /// How many slices of a large write in `frames` a mirror may be pulling.
 pub fn slices_at_once(fetcher: &Fetcher, frames: &[Arc<Frame>]) -> usize {
@@ -63,13 +63,13 @@ impl Wanted<'_> {
         for (pulled, (&span, &((_, epoch), ref keys))) in
             join_all(pulling).await.into_iter().zip(&pulls)
         {
-            let edit = |it: KeyChanges| {
-                let hash = key::shard_hash_encoded(&it.key);
-                Edit { hash, span, epoch, changes: Changes::Pulled(Box::new(it)) }
-            };
             match pulled {
-                Some(Abridged { changes, left_out }) => {
-                    edits.extend(changes.into_iter().map(edit));
+                Some(Pulled { changes, left_out }) => {
+                    let list = Arc::new(changes);
+                    edits.extend(list.iter().enumerate().map(|(at, it)| {
+                        let hash = key::shard_hash_encoded(it.key);
+                        Edit { hash, span, epoch, changes: Changes::Pulled(list.clone(), at) }
+                    }));
                     lost.extend(left_out.iter().map(|(_, it)| alone(it)));
                 }
                 None => lost.extend(keys.as_ref()?.iter().map(alone)),
@@ -110,7 +110,7 @@ impl Wanted<'_> {
         (edits, pulls)
     }
 
-    async fn pull(&self, ((span, _), keys): &Pull<'_>, is_allowed: bool) -> Option<Abridged> {
+    async fn pull(&self, ((span, _), keys): &Pull<'_>, is_allowed: bool) -> Option<Pulled> {
         if !is_allowed {
             return None;
         }

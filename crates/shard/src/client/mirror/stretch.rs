@@ -96,7 +96,7 @@ impl Stretch {
         most: usize,
     ) -> Result<Self, Corrupt> {
         let Parts { key, after, body } = self.parts();
-        let entries = block::changed(body.entries, definition, changes)?;
+        let entries = block::changed(body.entries, definition, changes.iter().map(Into::into))?;
         let boundary = if entries.len() > most { Some(entries[most - 1].0) } else { body.boundary };
         let kept = entries.iter().take(most).map(|(place, row)| (*place, row.as_ref()));
         Ok(Self::new((key, after), kept, boundary))

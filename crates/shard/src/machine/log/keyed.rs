@@ -41,6 +41,21 @@ pub struct Keyed<'a> {
     index: &'a OnceLock<Index>,
 }
 
+/// A key that a list has.
+#[derive(Clone, Copy)]
+pub struct Mention<'a> {
+    pub name: Name,
+    list: &'a ChangeList,
+    at: u32,
+}
+
+impl<'a> Mention<'a> {
+    #[inline]
+    pub fn open(self) -> KeyChangesRef<'a> {
+        self.list.get(self.at as usize)
+    }
+}
+
 /// The places of one key in `(after, through]`, and how many changes to them a reader wants from one list.
 #[derive(Clone, Copy)]
 pub struct Reach<'a> {
@@ -80,7 +95,7 @@ impl Logged {
     pub fn narrowed(&self, wanted: &[RangeInclusive<Name>]) -> Self {
         let mut changes = ChangeList::default();
         let named = self.prepared_changes().into_iter().flat_map(|it| it.named(wanted));
-        changes.extend(named.map(|(_, changes)| changes));
+        changes.extend(named);
         Self::new(Record { position: self.position, changes, ..Record::default() })
     }
 
@@ -99,6 +114,15 @@ impl Logged {
 /// A word of a filter that has a power of two of them, and two bits of that word.
 fn bits(KeyHash(hash): KeyHash, words: usize) -> (usize, u64) {
     ((hash >> 12) as usize & (words - 1), 1 << (hash % 64) | 1 << (hash / 64 % 64))
+}
+
+/// What follows the first `items`, which are `passed`. It takes time for the logarithm of how many those are.
+fn leap<T>(items: &[T], is_passed: impl Fn(&T) -> bool) -> &[T] {
+    let mut end = 1;
+    while items.get(end).is_some_and(&is_passed) {
+        end *= 2;
+    }
+    &items[end / 2 + items[end / 2..end.min(items.len())].partition_point(is_passed)..]
 }
 
 impl Index {
@@ -141,22 +165,27 @@ impl<'a> Keyed<'a> {
 
     /// The keys whose names are among `wanted`, which are in order and do not overlap. One that the list has
     /// twice comes in the list's order.
-    pub fn named(
+    pub fn named(self, wanted: &[RangeInclusive<Name>]) -> impl Iterator<Item = KeyChangesRef<'a>> {
+        self.mentions(wanted).map(Mention::open)
+    }
+
+    /// The same keys, of which only the index is read.
+    pub fn mentions(
         self,
         mut wanted: &[RangeInclusive<Name>],
-    ) -> impl Iterator<Item = (KeyHash, KeyChangesRef<'a>)> {
+    ) -> impl Iterator<Item = Mention<'a>> {
         let mut keys = if self.list.is_empty() { &[] } else { &self.index().keys[..] };
         // Each side leaps to the other, so the shorter one decides the cost.
         std::iter::from_fn(move || {
             loop {
                 let (&(source, hash, at), next) = (keys.first()?, wanted.first()?);
                 if (source, hash) < *next.start() {
-                    keys = &keys[keys.partition_point(|it| (it.0, it.1) < *next.start())..];
+                    keys = leap(keys, |it| (it.0, it.1) < *next.start());
                 } else if (source, hash) > *next.end() {
-                    wanted = &wanted[wanted.partition_point(|it| *it.end() < (source, hash))..];
+                    wanted = leap(wanted, |it| *it.end() < (source, hash));
                 } else {
                     keys = &keys[1..];
-                    return Some((hash, self.list.get(at as usize)));
+                    return Some(Mention { name: (source, hash), list: self.list, at });
                 }
             }
         })

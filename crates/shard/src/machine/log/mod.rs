@@ -21,7 +21,7 @@ use parking_lot::{Mutex, RwLock};
 use tributary_epoch::Position;
 use tributary_store::{Order, need_thread};
 
-pub(super) use self::keyed::{Keyed, Logged, Name, Reach};
+pub(super) use self::keyed::{Keyed, Logged, Mention, Name, Reach};
 pub(super) use self::prepares::{Member, Prepares};
 use self::prepares::{Outline, Remembered};
 pub(super) use self::record::Untold;
