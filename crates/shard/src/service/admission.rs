@@ -6,7 +6,8 @@
 //!
 //! Such work runs on the threads that answer hits. So it gets a *slice* of their time, after which
 //! it waits at a turnstile until everything else that was ready has run. A hit therefore waits for
-//! about a slice, however many fills there are, while fills still get all the time that is left.
+//! about a slice, however many fills there are, while fills still get all the time that is left. A slice that was
+//! *spread* among other work has kept no hit waiting, so the next begins at once.
 //! Under overload each piece of work goes behind the line by itself, and a miss costs the line only its
 //! parsing. But hits alone may want all the time, and each client that met a miss would then end up
 //! waiting here. So work that is *overdue* goes in slices again, and gets about half of the time.
@@ -46,6 +47,8 @@ use crate::{Health, ReadError};
 const SLICE: Duration = Duration::from_millis(2);
 /// Under overload: about what the line gets while work [goes last](go_last).
 const SHORT_SLICE: Duration = Duration::from_millis(1);
+/// A slice is spread if it had at most one part in so many of the threads' time while it lasted.
+const SPREAD_ONE_IN: u64 = 3;
 /// Pressure rises by one for a slice that leaves more than `SHORT_QUEUE` waiting for each thread,
 /// and falls by `RELIEF` for any other.
 const OVERLOADED: u32 = 100;
@@ -120,6 +123,8 @@ pub struct Admission {
     threads: u32,
     /// Nanoseconds of this slice that are used up.
     spent: AtomicU64,
+    /// When it began, in nanoseconds of the node's uptime.
+    began: AtomicU64,
     /// For work that is worth one read, and for the rest.
     turnstiles: [Semaphore; 2],
     /// Early refusals that may be made.
@@ -155,6 +160,7 @@ impl Admission {
         Self {
             threads: host.threads() as u32,
             spent: AtomicU64::new(0),
+            began: AtomicU64::new(host.uptime().as_nanos() as u64),
             turnstiles: [(); 2].map(|()| Semaphore::new(TURNS as usize * host.threads())),
             earned: AtomicU64::new(0),
             waiting: AtomicU32::new(0),
@@ -289,7 +295,16 @@ impl Admission {
 
     /// Whether work that is no trifle has to [wait for its turn](Self::run).
     pub fn must_wait(&self) -> bool {
+        if self.is_slice_over() && !self.is_contended() && self.is_slice_spread() {
+            self.start_slice();
+        }
         self.is_slice_over() || self.is_overloaded()
+    }
+
+    fn is_slice_spread(&self) -> bool {
+        let now = self.host.uptime().as_nanos() as u64;
+        let lasted = now.saturating_sub(self.began.load(Relaxed));
+        self.spent.load(Relaxed) / u64::from(self.threads) <= lasted / SPREAD_ONE_IN
     }
 
     /// Whether misses want more time than there is, so that work of low priority would get little.
@@ -361,6 +376,7 @@ impl Admission {
 
     fn start_slice(&self) {
         if self.is_slice_over() {
+            self.began.store(self.host.uptime().as_nanos() as u64, Relaxed);
             let earned = self.spent.swap(0, Relaxed) / WORK_FOR_A_REFUSAL;
             self.earned.store(MOST_EARNED.min(self.earned.load(Relaxed) + earned), Relaxed);
             let pressure = match self.pressure.load(Relaxed) {
@@ -459,6 +475,19 @@ mod tests {
         assert!(longest <= 3 * SLICE, "{longest:?}");
         assert_eq!(clients(&admission, 4, 100).await.1, 0);
         assert!(!admission.is_overloaded());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn fills_wait_only_once_they_take_over_a_third_of_the_time() {
+        for (hits_between, waits) in [(3 * FILL, 0..=0), (FILL, 19..=20), (Duration::ZERO, 19..=20)] {
+            let (admission, mut waited) = (Admission::new(Network::new(1).start("a:1")), 0);
+            for _ in 0..200 {
+                waited += usize::from(admission.must_wait());
+                admission.run(ONE_READ, work(FILL)).await.unwrap();
+                work(hits_between).await;
+            }
+            assert!(waits.contains(&waited), "{waited} with {hits_between:?}");
+        }
     }
 
     #[tokio::test(start_paused = true)]
