@@ -39,7 +39,7 @@ pub enum Cause {
 const LATECOMERS_ONE_IN: usize = 4;
 
 /// A task that goes last waits for at most this many rounds, which is about a millisecond of the line.
-const MOST_ROUNDS_LAST: usize = 5;
+const MOST_ROUNDS_LAST: usize = 10;
 
 pub struct Queue<T = Task> {
     pub duties: VecDeque<T>,

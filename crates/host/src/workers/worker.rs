@@ -23,10 +23,15 @@ use super::{DOING, Doing, GOES_LAST, Queueing, Task, Workers, footprint};
 
 /// The length of a turn. A peer's message waits for a round, and so does a write at each of its steps, so rounds are short.
 pub(super) const SHARE: u64 = 200_000;
+/// That of the line. It is nearly all of a busy node's round, and a held read waits for several rounds on every node.
+const LINE_SHARE: u64 = 100_000;
 /// Clients get at least one part in so many of what duties took, and the line as much of all that went before it.
 const LINE_ONE_IN: u64 = 4;
-/// A worker is helped once it is this far behind, and twice as far as the one that steps in.
+/// A worker is helped once it is this much further behind than the one that steps in.
 const PATIENCE: u64 = 200_000;
+/// One part in so many of how far that one is behind comes on top. Cores differ in speed and in what else they
+/// run, and the slowest worker's line is a full node's tail. But a task costs more away from its home.
+const PATIENCE_ONE_IN: u64 = 4;
 /// So many workers never sleep for longer than a nap, in case another is stuck.
 const SENTRIES: usize = 2;
 /// The longest that a stuck worker's sockets go unnoticed while there are clients.
@@ -215,7 +220,7 @@ impl Thread<'_> {
         let in_progress = |turn| worker.next_in_progress(turn == 0);
         let (now, is_through) = self.turn(in_progress, 0, now, share(now).max(SHARE)).await;
         let request = |turn| (turn < in_line).then(|| worker.next_in_line(turn == 0)).flatten();
-        self.turn(request, 0, now, share(now).max(if is_through { SHARE } else { 0 })).await;
+        self.turn(request, 0, now, share(now).max(if is_through { LINE_SHARE } else { 0 })).await;
         for _ in 0..paused {
             let Some(task) = worker.queue.lock().paused.pop_front() else { break };
             self.run(task).await;
@@ -251,7 +256,7 @@ impl Thread<'_> {
         if lag > PATIENCE {
             self.others.iter().any(|other| other.rouse());
         }
-        let is_behind = |other: &&Worker| other.lag(now) > PATIENCE + 2 * lag;
+        let is_behind = |other: &&Worker| other.lag(now) > lag + PATIENCE + lag / PATIENCE_ONE_IN;
         if !is_polling && lag == 0 {
             return self.others.iter().copied().find(is_behind);
         }

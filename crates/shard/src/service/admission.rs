@@ -479,7 +479,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn fills_wait_only_once_they_take_over_a_third_of_the_time() {
-        for (hits_between, waits) in [(3 * FILL, 0..=0), (FILL, 19..=20), (Duration::ZERO, 19..=20)] {
+        for (hits_between, waits) in [(3 * FILL, 0..=0), (FILL, 19..=20), (Duration::ZERO, 19..=20)]
+        {
             let (admission, mut waited) = (Admission::new(Network::new(1).start("a:1")), 0);
             for _ in 0..200 {
                 waited += usize::from(admission.must_wait());
