@@ -48,6 +48,7 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 - [Costly work gives way every 100 µs](giving-way.md), and [free memory is not reason enough to keep a key](free-memory.md)
 - [The baseline](baseline.md), [the benchmark's generator](benchmark.md), [the rivals](rivals.md), and earlier figures, at [`b8036e7`](benchmarks-b8036e7.md), [`10bd4fb`](benchmarks-10bd4fb.md) and [`928db49`](benchmarks-928db49.md)
 - Reads ([a map](read-cost.md)): [the bucket cache](bucket-cache.md), [cold reads and blocks](blocks.md), [the main number afterwards](main-number.md), [polling](polling.md), [a worker for each core](hit-cost.md), [from socket to socket with 2,048 connections](footprints.md), [peers first, and one parse](socket-to-socket.md), [reading the disk](disk-reads.md), [data ten times the memory](on-disk.md), [shorter rounds](stalls.md), [recycling memory](recycling.md), [stalls for fresh memory](fresh-memory.md)
+- [What the slowest reads wait for](tail.md)
 - Everywhere: [builds that a profile guides](guided-builds.md)
 - Writes ([a map](write-cost.md)): [the beat](write-beat.md) and then [the tick](tick.md) and [its tempo](tempo.md), [closing it sooner](closing.md), [cheaper syncs](log-syncs.md), [loading in bulk](bulk-load.md), [the write buffer](write-buffer.md), [why every replica derives](deriving-once.md), [deriving on bytes](compiled-derivations.md)
 - RocksDB: [pacing compaction](compaction-pace.md), and [whole filters](filters.md)

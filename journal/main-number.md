@@ -190,3 +190,5 @@ Only the run with Redis had stale or wrong answers: 683 and 13.
 
 The two failed runs ended with `cannot connect: no answer for 5s`, as [one did before](rivals.md). The final check began its work on each thread while that thread was still connecting, and this rival takes the most round trips to connect.
 It now connects first. *That cause is reasoned, and was not reproduced.*
+
+[A trace of the slowest reads](tail.md) points the same way.
