@@ -12,7 +12,7 @@ use bytes::{Bytes, BytesMut};
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, sleep, timeout};
 use tributary_follow::LocalTime;
-use tributary_host::workers::Presence;
+use tributary_host::workers::{LINGER, Presence, linger};
 use tributary_scan::Effects;
 use tributary_upstream::{Wire, is_listening};
 use tributary_value::{SqlError, SqlState};
@@ -53,12 +53,18 @@ pub struct Front<C> {
     pub footnote: Option<Footnote>,
     /// Notifications and changes of settings that came during a question of ours, when the output may yet be taken back.
     pub unshown: BytesMut,
+    pace: Pace,
 }
+
+/// A bit for each of the last few waits for one side, which is set if that was brief. The node does not sleep through
+/// one that is likely to be, since waking it would delay the answer, and cost whoever sends that.
+#[derive(Default)]
+struct Pace(u8);
 
 impl<C> Front<C> {
     pub fn new(stream: C, unsent: Unsent) -> Front<C> {
         let (is_unflushed, keepalives, requests, unended, added_flushes) = Default::default();
-        let (has_finished, completion, footnote, unshown) = Default::default();
+        let (has_finished, completion, footnote, unshown, pace) = Default::default();
         Front {
             stream,
             is_unflushed,
@@ -71,6 +77,7 @@ impl<C> Front<C> {
             completion,
             footnote,
             unshown,
+            pace,
         }
     }
 }
@@ -92,6 +99,7 @@ pub struct Back {
     pub last_words: Option<Bytes>,
     /// When it was lost. Only a session that allows old answers outlives that.
     pub lost: Option<LocalTime>,
+    pace: Pace,
 }
 
 impl Back {
@@ -105,6 +113,7 @@ impl Back {
             transaction_sent: Instant::now(),
             last_words: None,
             lost: None,
+            pace: Pace::default(),
         }
     }
 
@@ -140,12 +149,25 @@ impl<C: Client> RelayedSession<'_, C> {
             _ if self.is_listening() => Box::pin(self.exchange_news()).await?,
             (_, Some(lost)) => Box::pin(self.exchange_alone(lost)).await?,
             _ if self.back.unread > SURELY_RECEIVED => Box::pin(self.exchange_much()).await?,
-            _ => self.exchange().await?,
+            _ => {
+                let (began, is_idle) = (Instant::now(), self.talk.is_idle());
+                if self.pace(is_idle).0 & 0b111 != 0 {
+                    linger();
+                }
+                let has_input = self.exchange().await?;
+                let Pace(bits) = self.pace(is_idle);
+                *bits = *bits << 1 | u8::from(began.elapsed() < LINGER);
+                has_input
+            }
         };
         if !has_input {
             Box::pin(self.lose_upstream()).await?;
         }
         Ok(())
+    }
+
+    fn pace(&mut self, of_client: bool) -> &mut Pace {
+        if of_client { &mut self.front.pace } else { &mut self.back.pace }
     }
 
     /// Sends what it can, until there is more to deal with. Returns false if PostgreSQL has gone.

@@ -49,6 +49,9 @@ use self::worker::Worker;
 /// A client that joins a busy node is a latecomer for this long, as long as a dead node is waited for.
 const PROBATION: Duration = Duration::from_secs(300);
 
+/// A few times what it takes to fall asleep and be woken (journal/lingering.md).
+pub const LINGER: Duration = Duration::from_micros(250);
+
 type Task = async_task::Runnable<Affinity>;
 
 struct Affinity {
@@ -73,6 +76,14 @@ thread_local! {
     static DOING: Cell<Doing> = const { Cell::new(Doing::NotAWorker) };
     /// Whether the running task has called [`go_last`].
     static GOES_LAST: Cell<bool> = const { Cell::new(false) };
+    /// Whether a task of this round has called [`linger`].
+    static LINGERS: Cell<bool> = const { Cell::new(false) };
+}
+
+/// For a task that expects to be woken within [`LINGER`]. Its thread looks for work for that long before it sleeps.
+#[inline]
+pub fn linger() {
+    LINGERS.set(true);
 }
 
 /// Returns once every request that has arrived for this task's worker has had its turn, or they
@@ -101,6 +112,7 @@ pub struct Workers {
     started: Instant,
     next_home: AtomicUsize,
     is_polling: AtomicBool,
+    may_linger: AtomicBool,
     queueing: Queueing,
 }
 
@@ -114,6 +126,7 @@ impl Workers {
             started: Instant::now(),
             next_home: AtomicUsize::new(0),
             is_polling: AtomicBool::new(false),
+            may_linger: AtomicBool::new(false),
             queueing,
         }));
         relief::start(workers, stack_bytes)?;
@@ -158,6 +171,11 @@ impl Workers {
     /// Whether workers with nothing to do keep looking for work, rather than sleep.
     pub fn set_polling(&self, is_polling: bool) {
         self.is_polling.store(is_polling, Relaxed);
+    }
+
+    /// Until this is called, [`linger`] does nothing.
+    pub fn allow_lingering(&self) {
+        self.may_linger.store(true, Relaxed);
     }
 
     /// The CPU time that polling has used without finding work.

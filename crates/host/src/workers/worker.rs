@@ -19,7 +19,7 @@ use super::queue::{Cause, Queue};
 use super::relief::Duty;
 use super::socket::Sockets;
 use super::timers::Timers;
-use super::{DOING, Doing, GOES_LAST, Queueing, Task, Workers, footprint};
+use super::{DOING, Doing, GOES_LAST, LINGER, LINGERS, Queueing, Task, Workers, footprint};
 
 /// The length of a turn. A peer's message waits for a round, and so does a write at each of its steps, so rounds are short.
 pub(super) const SHARE: u64 = 200_000;
@@ -163,7 +163,7 @@ pub async fn work(workers: &'static Workers, index: usize, duty: &Duty) {
     let others = workers.all[index + 1..].iter().chain(&workers.all[..index]).collect();
     let mut thread = Thread { duty, workers, own: &workers.all[index], others, turn: 0 };
     let is_sentry = index < SENTRIES && workers.count() > 1;
-    let (mut sleep, mut rests_until) = (Some(Duration::ZERO), 0);
+    let (mut sleep, mut rests_until, mut lingers_until) = (Some(Duration::ZERO), 0, 0);
     let mut confinement = Confinement::new(index, workers.count());
     while !duty.is_relieved() {
         confinement.set(workers.is_polling.load(Relaxed));
@@ -171,8 +171,12 @@ pub async fn work(workers: &'static Workers, index: usize, duty: &Duty) {
         let has_slept = sleep != Some(Duration::ZERO);
         let mut has_run = thread.round(thread.own, sleep).await;
         let now = workers.nanos();
-        let is_polling =
-            workers.is_polling.load(Relaxed) && now >= rests_until && !workers.aside.is_busy();
+        if LINGERS.take() && workers.may_linger.load(Relaxed) {
+            lingers_until = now + LINGER.as_nanos() as u64;
+        }
+        let is_polling = (workers.is_polling.load(Relaxed) || now < lingers_until)
+            && now >= rests_until
+            && !workers.aside.is_busy();
         let has_helped = match thread.choose_whom_to_help(now, is_polling) {
             Some(other) => thread.round(other, Some(Duration::ZERO)).await,
             None => false,

@@ -2,8 +2,9 @@
 //!
 //! Putting a thread to sleep and waking it costs several times as much as answering a read, above
 //! all on a virtual machine, and part of that falls on whoever wakes it. A node with few reads
-//! never polls. A poller gives way to any other thread that wants its core, and if that one keeps
-//! it for long the worker stops polling for a while, since a sleeper gets the core back sooner.
+//! polls only for a moment, for a relayed session whose answers come that soon. A poller gives way
+//! to any other thread that wants its core, and if that one keeps it for long the worker stops
+//! polling for a while, since a sleeper gets the core back sooner.
 //!
 //! A busy node also keeps the memory that it frees for longer. To get a huge page back takes a worker
 //! milliseconds, and its queue several times as long (journal/fresh-memory.md).
@@ -29,6 +30,7 @@ pub async fn poll_while_busy(host: Host, workers: &'static Workers) {
     let metrics = host.metrics();
     let help = "CPU time spent looking for work and finding none. It is headroom, not load.";
     metrics.gauge_fn("tributary_polling_seconds", help, || workers.idle_time().as_secs_f64());
+    workers.allow_lingering();
     let delay = mimalloc::option_get(mi_option_purge_delay);
     loop {
         let before = cached_reads(&host);
