@@ -21,6 +21,8 @@ The last of the three would close it, but changes how every batch is relayed, wh
 
 **What was fixed.** Reads used to fail until the follower had taken the caches out of use, and through a node that was cut off, until it was back. Now a node that has been
 refused calls no witness until the catalog changes. Each read then counts as a write, and waits as a commit does.
+The refusal was at first noted only at the end of its reply. A client that goes on as soon as it has the error could then fail twice, as the test did in 9 runs of 40 under load.
+A wrong guess was that a new catalog had been under way.
 
 **The default no longer has it.** Since [re3](re3-a-pool-missed-what-it-had-been-told.md), a monotonic session's reads wait as writes do, so a witness spares them nothing. Such a session now gets none in its batches.
 Only a cached read in the same transaction needs to know, and its recheck asks, in a savepoint of ours (`late_witness`). That saves PostgreSQL a statement for each relayed read.

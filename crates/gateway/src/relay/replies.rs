@@ -67,6 +67,11 @@ impl<C: Client> RelayedSession<'_, C> {
                     return Err(Ended);
                 }
             }
+            // A client may send its next statement as soon as it has the error, before the end of this reply.
+            if tag == b'E' && self.talk.is_witness_refused() {
+                let refused = &self.shared().relaying.witness_refused;
+                refused.fetch_max(self.back.last_sent_under, Relaxed);
+            }
         }
         if self.talk.is_settled() {
             self.hand_in_glimpses();
@@ -102,10 +107,7 @@ impl<C: Client> RelayedSession<'_, C> {
         let is_monotonic = was_monotonic || self.standing.is_monotonic();
         self.account_for(&finished);
         let Finished { effects, committed, has_failed, has_said_commit, .. } = finished;
-        let (shared, freshness) = (self.shared(), self.freshness());
-        if finished.is_witness_refused {
-            shared.relaying.witness_refused.fetch_max(self.back.last_sent_under, Relaxed);
-        }
+        let freshness = self.freshness();
         (self.spill, self.front.footnote) = (None, None);
         if effects.writes || committed.writes || (effects.reads && is_monotonic) {
             self.seen = freshness.floor();

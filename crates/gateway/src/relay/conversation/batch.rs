@@ -212,8 +212,6 @@ pub struct Finished {
     pub may_be_denied: bool,
     /// Whether an explicit transaction was committed.
     pub has_said_commit: bool,
-    /// Whether it failed only because the witness may not be called.
-    pub is_witness_refused: bool,
     /// Whether it cannot have changed the session, as with a pool's `SELECT 1`.
     pub is_inert: bool,
     /// Whether it only rolled back, or failed with nothing shown or committed that has yet to be held.

@@ -103,6 +103,11 @@ impl Conversation {
         Reply::Show
     }
 
+    /// Whether the batch that is being answered has failed only because the witness may not be called.
+    pub fn is_witness_refused(&self) -> bool {
+        self.batches.front().is_some_and(|it| it.witness == Witness::Refused)
+    }
+
     /// For when the message that ended the first batch will not be answered.
     fn extend_first(&mut self) {
         let next = self.batches.remove(1).unwrap_or_default();
@@ -125,7 +130,6 @@ impl Conversation {
             next.sent = Instant::now();
         }
         let may_have_written = batch.may_have_written_unseen(status != b'I');
-        let is_witness_refused = batch.witness == Witness::Refused;
         self.withheld.has_leftover &= !(batch.is_translated
             && !batch.has_failed
             && self.batches.iter().all(|it| !it.is_translated));
@@ -175,7 +179,6 @@ impl Conversation {
             has_failed,
             may_be_denied,
             has_said_commit,
-            is_witness_refused,
             is_inert,
             is_void,
             is_only_queries,
