@@ -73,7 +73,7 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 
 **Running it**
 
-- [In front of an existing PostgreSQL](following.md), [its runs](following-runs.md), [who waits there](holds.md), [what a hit costs it](likeness.md), [whether caches pay](balance.md), and [what following and warming cost](tripwires.md)
+- [In front of an existing PostgreSQL](following.md), [its runs](following-runs.md), [who waits there](holds.md), [what a hit costs it](likeness.md), [whether caches pay](balance.md), [what following and warming cost](tripwires.md), [serving only what is expected to pay](foresight.md), and [staying awake between statements](lingering.md)
 - [Keeping PostgreSQL's own replies](kept-results.md)
 - [Copying its tables without making the app wait](copying.md), and [where its releases differ](releases.md)
 - [Security](security.md), [operations](operations.md), [backup](backup.md), [a way out and a way up](export.md), [the dashboard](dashboard.md)

@@ -108,6 +108,8 @@ That fits `pgbench`'s clients hanging up during its last 1.3 s, and so being mea
 
 ## What is left
 
+The first three have since been done: see [warming](foresight.md#warming) and [lingering](lingering.md).
+
 - **Warming can start again and again.** In one run Gitea was served for a moment in two later passes, and each time went back to warming. Probably 50 fills count as growth of its few results.
   Count the native caches in that base, and tip the scales before serving, so that the first hits do not wait. Then compare the limits of a tenth and a twenty-fifth in turn, which was not done.
 - **An app of cheap reads in transactions** is only relayed, and the hop alone misses the aims on these cores. Through PgBouncer, SQLAlchemy's pages waited 1.78 times as long as straight, and cost PostgreSQL 24% more.

@@ -119,6 +119,8 @@ pub struct Traffic {
     pub hits: f64,
     /// Whether it has relayed reads that would not have paid as hits.
     pub is_forgoing: bool,
+    /// What it went by meanwhile.
+    pub service: Service,
     pub takings: Takings,
 }
 
@@ -140,6 +142,9 @@ pub struct Takings {
     pub waited: f64,
     /// What its relayed reads have taken.
     pub relayed: f64,
+    /// While they are not served: what they would have saved, and what holding the other results would have cost.
+    pub forgone: f64,
+    pub unheld: f64,
     pub is_growing: bool,
 }
 

@@ -267,6 +267,11 @@ impl Account {
         self.note_sender(sender);
     }
 
+    /// Whether a kept result has ever answered it.
+    pub fn has_been_kept(&self) -> bool {
+        LazyLock::get(&self.kept).is_some()
+    }
+
     /// Why its results are not kept, or `None` once they are.
     pub fn note_unkept(&self, reason: Option<&str>) {
         self.notes.lock().usage.unkept = reason.map(String::from);

@@ -232,6 +232,13 @@ impl Keeper {
         self.metrics.hits.increment();
     }
 
+    /// For a read that is relayed only because results are being warmed. Their shapes would otherwise seem not to pay.
+    pub fn note_forgone(&self, asked: u64) {
+        if let Some(Kept { shape, saves, .. }) = self.store.read().0.any(asked) {
+            shape.upgrade().inspect(|shape| shape.note_hit(*saves));
+        }
+    }
+
     /// For a fill that replaces a result.
     pub fn ticket(&self) -> Ticket {
         self.store.read().0.ticket()

@@ -8,15 +8,17 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use tributary_follow::{Bulletin, Floor, Imprint, Sign};
 use tributary_upstream::Snapshot;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::Shape;
 
 /// What a result takes beyond its reply, its key and its signs.
 const ENTRY_BYTES: usize = 512;
@@ -42,6 +44,8 @@ pub struct Kept {
     pub lasts: Option<Range<i64>>,
     /// How long PostgreSQL takes to give it.
     pub saves: Duration,
+    /// To be credited with that.
+    pub shape: Weak<Shape>,
 }
 
 /// What a result is kept under.
@@ -152,7 +156,12 @@ impl Store {
 
     /// Whether any session has a result for what hashes to this.
     pub fn has(&self, asked: u64) -> bool {
-        self.entries.range((asked, 0)..=(asked, u64::MAX)).next().is_some()
+        self.any(asked).is_some()
+    }
+
+    /// One of those, which is not to be served.
+    pub fn any(&self, asked: u64) -> Option<&Kept> {
+        Some(&self.entries.range((asked, 0)..=(asked, u64::MAX)).next()?.1.kept)
     }
 
     pub fn get(&self, key: &Key) -> Option<&Arc<Kept>> {

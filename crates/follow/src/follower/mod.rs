@@ -49,7 +49,9 @@ use tributary_value::{SqlError, SqlState};
 pub(crate) use self::publishing::outlast_clients;
 pub(crate) use self::start::{drop_slot, free_slot, promptly};
 use crate::freshness::{Balance, LEASE, Scales};
-use crate::messages::{AskMerges, AskReport, Barrier, Glance, Listen, Report, Savings, Traffic};
+use crate::messages::{
+    AskMerges, AskReport, Barrier, Glance, Listen, Report, Savings, Service, Traffic,
+};
 use crate::{Follow, Node, catalog, failover, follower_of, until_following, upstream_mut};
 
 /// How often a node looks whether following has fallen to it. That reads only memory.
@@ -150,8 +152,14 @@ pub fn answer_peers(node: &Arc<Node>) {
     let follower = node.clone();
     node.host.on_request(move |_, traffic: Traffic, responder| {
         let do_hits_wait = follower.cluster.catalog().do_hits_wait();
-        let service = follower.desk.balance.lock().enter(&traffic.takings, Instant::now());
-        follower.desk.scales.lock().weigh(traffic, do_hits_wait, Instant::now());
+        let (mut balance, mut scales) = (follower.desk.balance.lock(), follower.desk.scales.lock());
+        let was_serving = balance.service() == Service::Serving;
+        let service = balance.enter(&traffic.takings, Instant::now());
+        if service == Service::Serving && !was_serving {
+            scales.expect_hits(do_hits_wait);
+        } else if service == traffic.service {
+            scales.weigh(traffic, do_hits_wait, Instant::now());
+        }
         responder.reply(service);
     });
     let follower = node.clone();

@@ -5,7 +5,8 @@
 //! keeps one balance, and when that runs out, automatic caches and kept results *rest*: cheap reads are only relayed.
 //!
 //! Any app loses while half of its reads still miss, since each of those is held for the sake of the other half. So
-//! caches that lose while they grow are *warmed* first: nothing is served or held until they have stopped growing.
+//! caches that lose while they grow are *warmed* first: nothing is served or held, but the balance is kept as if it
+//! were. They are served again once that has made good the loss, or they have stopped growing.
 //!
 //! Invariants: the figures here only choose, and no answer rests on them. An app that loses by being served loses
 //! one [`STAKE`] for each rest, after its caches have warmed.
@@ -23,14 +24,18 @@ use crate::messages::{Service, Takings};
 /// In seconds of PostgreSQL's time: what may be lost in finding out, and the most that past gains make up for.
 const STAKE: f64 = 1.0;
 const MOST_CREDIT: f64 = 10.0;
-/// Caches that are growing may lose only this much of the stake.
+/// Caches that are growing may lose only this much of the stake, until they have been warmed. The first hits after
+/// that are the dearest, and must not send them back.
 const OUTLAY: f64 = 0.1;
 /// They have stopped once no node has told of growth for this long. Each looks once a second.
 const SETTLED: Duration = Duration::from_millis(500);
-/// A rest ends once relayed reads have taken so many stakes, so sooner as PostgreSQL gets busier. Or else after this time.
+/// A rest ends once relayed reads have taken so many stakes, so sooner as PostgreSQL gets busier, unless serving them
+/// would have lost. Or else after this time.
 const RESPITE: (f64, Duration) = (50.0, Duration::from_secs(600));
 /// What a barrier takes beyond this is down to a fault or a burst, and says nothing of the app.
 const LONGEST_WAIT: Duration = Duration::from_millis(10);
+/// In seconds, what a hold would cost while there are none to time: about a check of PostgreSQL's catalogs.
+const HOLD: f64 = 400e-6;
 /// No hit is charged more of the waits before it. While there are no hits, the [scales](super::scales) end the waits.
 const MOST_UNCHARGED: Duration = Duration::from_millis(50);
 
@@ -48,6 +53,7 @@ pub struct Till {
     asked: Counter,
     waited: Counter,
     relayed: Counter,
+    forgone: Counter,
     /// In nanoseconds, and the [`LocalTime`] up to which waits have been counted.
     uncharged: AtomicU64,
     counted: AtomicU64,
@@ -73,6 +79,7 @@ impl Till {
                 "What waiting for them has cost it.",
             ),
             relayed: Counter::default(),
+            forgone: Counter::default(),
             uncharged: 0.into(),
             counted: 0.into(),
             is_growing: false.into(),
@@ -80,13 +87,15 @@ impl Till {
         }
     }
 
-    /// What has been entered since the counters were as in `last`, which it moves on.
-    pub(super) fn takings(&self, last: &mut [u64; 4]) -> Takings {
-        let now = [&self.saved, &self.asked, &self.waited, &self.relayed].map(Counter::get);
-        let before = std::mem::replace(last, now);
-        let [saved, asked, waited, relayed] =
-            std::array::from_fn(|at| (now[at] - before[at]) as f64 / 1e6);
-        Takings { saved, asked, waited, relayed, is_growing: self.is_growing.load(Relaxed) }
+    /// What has been entered since the counters were as in `last`, which it moves on. The forgone hits would
+    /// have brought so many `waits`.
+    pub(super) fn takings(&self, last: &mut [u64; 5], waits: f64) -> Takings {
+        let now = [&self.saved, &self.asked, &self.waited, &self.relayed, &self.forgone];
+        let before = std::mem::replace(last, now.map(Counter::get));
+        let [saved, asked, waited, relayed, forgone] =
+            std::array::from_fn(|at| (last[at] - before[at]) as f64 / 1e6);
+        let (unheld, is_growing) = (waits * HOLD, self.is_growing.load(Relaxed));
+        Takings { saved, asked, waited, relayed, forgone, unheld, is_growing }
     }
 }
 
@@ -136,60 +145,95 @@ impl Freshness {
     pub fn enter_relayed(&self, time: Duration) {
         self.0.till.relayed.add(time.as_micros() as u64);
     }
+
+    /// For one that would have been a hit but for a warming or a rest, and so would have saved this `time`.
+    pub fn enter_forgone(&self, time: Duration) {
+        self.0.till.forgone.add(time.as_micros() as u64);
+        self.0.counts.spared.increment();
+    }
 }
 
 /// What the follower makes of all nodes' takings.
-pub enum Balance {
+#[derive(Default)]
+pub struct Balance {
+    state: State,
+    /// Up to when the nodes' waits have been charged. They share one follower, which is never more than busy.
+    charged: Option<Instant>,
+}
+
+enum State {
     Serving {
         seconds: f64,
-        /// Up to when the nodes' waits have been charged. They share one follower, which is never more than busy.
-        charged: Option<Instant>,
+        /// What growing caches may lose.
+        outlay: f64,
     },
     Warming {
         grown: Instant,
+        /// What they have lost, and how much of that serving them would have made good by now.
+        lost: f64,
+        regained: f64,
     },
     Resting {
         since: Instant,
+        /// What relayed reads have lately taken, and what serving would have gained meanwhile.
         relayed: f64,
+        prospect: f64,
     },
 }
 
-impl Default for Balance {
-    fn default() -> Balance {
-        Balance::Serving { seconds: STAKE, charged: None }
+impl Default for State {
+    fn default() -> State {
+        State::Serving { seconds: STAKE, outlay: OUTLAY }
     }
 }
 
 impl Balance {
+    pub fn service(&self) -> Service {
+        match self.state {
+            State::Serving { .. } => Service::Serving,
+            State::Warming { .. } => Service::Warming,
+            State::Resting { .. } => Service::Resting,
+        }
+    }
+
     pub fn enter(&mut self, takings: &Takings, now: Instant) -> Service {
-        match self {
-            Balance::Serving { seconds, charged } => {
-                let from = charged.unwrap_or(now).max(now.checked_sub(RENEWAL).unwrap_or(now));
-                let waited = takings.waited.min((now - from).as_secs_f64() / 2.0);
-                *charged = Some(from + Duration::from_secs_f64(2.0 * waited));
-                *seconds = MOST_CREDIT.min(*seconds + takings.saved - takings.asked - waited);
-                if takings.is_growing && *seconds < STAKE - OUTLAY {
-                    *self = Balance::Warming { grown: now };
+        let Balance { state, charged } = self;
+        let mut charge = |waits: f64| {
+            let from = charged.unwrap_or(now).max(now.checked_sub(RENEWAL).unwrap_or(now));
+            let waits = waits.min((now - from).as_secs_f64() / 2.0);
+            *charged = Some(from + Duration::from_secs_f64(2.0 * waits));
+            waits
+        };
+        match state {
+            State::Serving { seconds, outlay } => {
+                let gain = takings.saved - takings.asked - charge(takings.waited);
+                *seconds = MOST_CREDIT.min(*seconds + gain);
+                if takings.is_growing && *seconds < STAKE - *outlay {
+                    *state = State::Warming { grown: now, lost: *outlay, regained: 0.0 };
                 } else if *seconds < 0.0 {
                     tracing::info!("the automatic caches cost more than they save, and will rest");
-                    *self = Balance::Resting { since: now, relayed: 0.0 };
+                    *state = State::Resting { since: now, relayed: 0.0, prospect: 0.0 };
                 }
             }
-            Balance::Warming { grown } if takings.is_growing => *grown = now,
-            Balance::Warming { grown } if now - *grown < SETTLED => {}
-            Balance::Warming { .. } => *self = Balance::default(),
-            Balance::Resting { since, relayed } => {
+            State::Warming { grown, lost, regained } => {
+                *regained = (*regained + takings.forgone - charge(takings.unheld)).max(0.0);
+                *grown = if takings.is_growing { now } else { *grown };
+                if regained >= lost || now - *grown >= SETTLED {
+                    *state = State::Serving { seconds: STAKE, outlay: STAKE };
+                }
+            }
+            State::Resting { since, relayed, prospect } => {
                 *relayed += takings.relayed;
-                if *relayed >= RESPITE.0 * STAKE || now - *since >= RESPITE.1 {
-                    *self = Balance::default();
+                *prospect += takings.forgone - charge(takings.unheld);
+                let is_due = *relayed >= RESPITE.0 * STAKE;
+                if is_due && *prospect >= 0.0 || now - *since >= RESPITE.1 {
+                    *state = State::default();
+                } else if is_due {
+                    (*relayed, *prospect) = (0.0, 0.0);
                 }
             }
         }
-        match self {
-            Balance::Serving { .. } => Service::Serving,
-            Balance::Warming { .. } => Service::Warming,
-            Balance::Resting { .. } => Service::Resting,
-        }
+        self.service()
     }
 }
 
@@ -201,7 +245,8 @@ mod tests {
     fn share_of_rest(nodes: u32, [saved, asked, waited]: [f64; 3], is_growing: bool) -> f64 {
         let (mut balance, start, turns) = (Balance::default(), Instant::now(), 36_000 * nodes);
         let [saved, asked, waited] = [saved, asked, waited].map(|it| it / 10.0);
-        let takings = Takings { saved, asked, waited, relayed: saved, is_growing };
+        let takings =
+            Takings { saved, asked, waited, relayed: saved, is_growing, ..Takings::default() };
         let at = |turn| start + Duration::from_millis(100) * (turn / nodes);
         (0..turns).filter(|turn| balance.enter(&takings, at(*turn)) == Service::Resting).count()
             as f64
@@ -239,15 +284,37 @@ mod tests {
     }
 
     #[test]
-    fn a_rest_ends_sooner_while_postgresql_is_busy() {
+    fn a_rest_ends_sooner_while_postgresql_is_busy_unless_serving_would_still_lose() {
         let start = Instant::now();
-        let length = |relayed| {
-            let mut balance = Balance::Resting { since: start, relayed: 0.0 };
-            let takings = Takings { relayed, ..Takings::default() };
+        let length = |relayed, forgone| {
+            let state = State::Resting { since: start, relayed: 0.0, prospect: 0.0 };
+            let mut balance = Balance { state, charged: None };
+            let takings = Takings { relayed, forgone, unheld: 0.1, ..Takings::default() };
             (1..).find(|second| {
                 balance.enter(&takings, start + Duration::from_secs(*second)) == Service::Serving
             })
         };
-        assert_eq!([length(10.0), length(0.0)], [Some(5), Some(600)]);
+        assert_eq!([length(10.0, 1.0), length(0.0, 1.0)], [Some(5), Some(600)]);
+        assert_eq!(length(10.0, 0.05), Some(600));
+    }
+
+    #[test]
+    fn growing_caches_are_served_once_they_would_pay_and_outlast_a_dear_start() {
+        let (mut balance, mut now) = (Balance::default(), Instant::now());
+        let mut after = |turns, asked, forgone, unheld| {
+            let takings =
+                Takings { asked, forgone, unheld, is_growing: true, ..Takings::default() };
+            for _ in 0..turns {
+                now += Duration::from_millis(100);
+                balance.enter(&takings, now);
+            }
+            balance.service()
+        };
+        assert_eq!(after(1, 0.2, 0.0, 0.0), Service::Warming);
+        assert_eq!(after(100, 0.0, 0.02, 0.03), Service::Warming);
+        assert_eq!(after(6, 0.0, 0.03, 0.01), Service::Serving);
+        assert_eq!(after(4, 0.2, 0.0, 0.0), Service::Serving);
+        assert_eq!(after(2, 0.2, 0.0, 0.0), Service::Warming);
+        assert_eq!(after(6, 0.0, 0.03, 0.01), Service::Warming);
     }
 }

@@ -36,6 +36,8 @@ pub struct Counts {
     results: Counter,
     hits: Counter,
     forgone: Counter,
+    /// Those of the results that would have been hits but for a warming or a rest.
+    pub(super) spared: Counter,
 }
 
 /// What the follower makes of all nodes' traffic.
@@ -64,6 +66,12 @@ impl Scales {
         // What is borne earns no credit.
         let excess = if self.regret > 0.0 { excess - borne } else { excess };
         self.regret = (self.regret + excess * seconds).max(-credit);
+    }
+
+    /// For when automatic caches are about to be served again. What was relayed in their place says nothing of what
+    /// is to come, and their first hits would all wait.
+    pub fn expect_hits(&mut self, do_hits_wait: bool) {
+        *self = Scales { regret: if do_hits_wait { CHANGE } else { 0.0 }, ..Scales::default() };
     }
 
     /// Whether hits have stopped by choice, and not in a lull. Past ones then say nothing of what is to come.
@@ -115,31 +123,35 @@ impl Freshness {
         let Inner { host, cluster, counts, till, .. } = &*self.0;
         let help = "1 while cached reads wait for PostgreSQL's commits, so that relayed statements need not.";
         let gauge = host.metrics().gauge("tributary_follow_hits_wait", help);
-        let read =
-            || (Instant::now(), [&counts.results, &counts.hits, &counts.forgone].map(Counter::get));
+        let Counts { results, hits, forgone, spared } = counts;
+        let read = || (Instant::now(), [results, hits, forgone, spared].map(Counter::get));
         let help =
             "1 while automatic caches and kept results rest, since they cost more than they saved.";
         let resting = host.metrics().gauge("tributary_follow_resting", help);
         let help = "1 while they are being filled, and cheap reads are relayed until that is done.";
         let warming = host.metrics().gauge("tributary_follow_warming", help);
-        let (mut last, mut told) = (read(), [0; 4]);
+        let (mut last, mut told) = (read(), [0; 5]);
         loop {
             sleep(RENEWAL / 2).await;
             gauge.set(cluster.catalog().do_hits_wait().into());
             let (then, before) = std::mem::replace(&mut last, read());
-            let rate = |at: usize| (last.1[at] - before[at]) as f64 / (last.0 - then).as_secs_f64();
+            let count = |at: usize| last.1[at] - before[at];
+            let rate = |at| count(at) as f64 / (last.0 - then).as_secs_f64();
             let sways = host.has_bug(Bug::ScalesSway) || host.has_bug(Bug::NobodyWaits);
             let (results, hits) = match cluster.catalog().do_hits_wait() {
                 _ if !sways => (rate(0), rate(1)),
                 true => (0.0, CHANGE / ODDS / 2.0),
                 false => (CHANGE, 0.0),
             };
-            let takings = till.takings(&mut told);
+            let (others, spared) = (count(0).saturating_sub(count(3)) as f64, count(3) as f64);
+            let waits = if others > ODDS * spared { spared } else { others };
+            let takings = till.takings(&mut told, waits);
             let traffic = Traffic {
                 node: cluster.node_id(),
                 results,
                 hits,
                 is_forgoing: rate(2) > 0.0,
+                service: self.service(),
                 takings,
             };
             let service = match self.has_caches() {
@@ -169,6 +181,7 @@ mod tests {
                 results,
                 hits,
                 is_forgoing: false,
+                service: Service::Serving,
                 takings: Default::default(),
             };
             scales.weigh(traffic, do_hits_wait, now);
@@ -182,13 +195,23 @@ mod tests {
             let (mut scales, start) = (Scales::default(), Instant::now());
             (0..100).find(|turn| {
                 let (results, hits) = if *turn < 10 { (0.0, 500.0) } else { (500.0, 0.0) };
-                let (node, takings) = (NodeId(0), Default::default());
-                let traffic = Traffic { node, results, hits, is_forgoing, takings };
+                let (node, service, takings) = (NodeId(0), Service::Serving, Default::default());
+                let traffic = Traffic { node, results, hits, is_forgoing, service, takings };
                 scales.weigh(traffic, false, start + RENEWAL * *turn);
                 scales.tip()
             })
         };
         assert!(turns(true) <= Some(11) && turns(false) > Some(20));
+    }
+
+    #[test]
+    fn hits_that_are_expected_do_not_wait() {
+        let mut scales = Scales::default();
+        for do_hits_wait in [false, true] {
+            scales.regret = CHANGE;
+            scales.expect_hits(do_hits_wait);
+            assert_eq!([scales.tip(), scales.tip()], [do_hits_wait, false]);
+        }
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use tributary_follow::sender_of;
+use tributary_follow::{Service, sender_of};
 use tributary_scan::{Effects, Kind, Traits, untraced};
 use tributary_upstream::INCARNATION;
 
@@ -56,7 +56,8 @@ impl<C: Client> RelayedSession<'_, C> {
         let oid = "pg_catalog.to_regrole(pg_catalog.quote_ident(SESSION_USER))::pg_catalog.oid";
         // At the role's own level it could wait for a safe snapshot.
         put_own_statement(&mut self.talk.to_send, b"SET transaction_isolation = 'read committed'");
-        let state = if self.has_caches() { session_state() } else { "NULL".into() };
+        let may_hit = self.has_caches() && self.freshness().service() == Service::Serving;
+        let state = if may_hit { session_state() } else { "NULL".into() };
         let question =
             format!("SELECT {}, {}, {INCARNATION}, {state}", setting(MONOTONIC), sender_of(oid));
         let version = self.shared().cluster.catalog_version();
@@ -77,6 +78,7 @@ impl<C: Client> RelayedSession<'_, C> {
     /// For a batch that is about to be relayed. `None` if it runs no query.
     pub(in crate::relay) fn begin_timing(&mut self, batch: &[u8]) -> Option<Timed> {
         let route = self.errand.missed.take().or_else(|| self.first_query(batch))?;
+        self.note_no_hit();
         let count = |tags: &[u8]| messages(batch).filter(|it| tags.contains(&it[0])).count();
         if self.talk.is_idle() && count(b"DQ") == 1 && count(b"EQ") <= 1 {
             self.reader.undescribed = Some(route.clone());
@@ -156,6 +158,18 @@ impl<C: Client> RelayedSession<'_, C> {
         self.reader.block.is_left |= waste == Some(Waste::Locks);
         let account = route.account(self.shared());
         self.freshness().enter_relayed(sent.elapsed());
+        // A rest fills no results, so any that could be there is taken to be.
+        let would_hit = match waste {
+            Some(Waste::Resting) if account.has_been_kept() => true,
+            Some(Waste::Resting | Waste::Warming) => self.is_at_hand(route, *asked),
+            _ => false,
+        };
+        if let Some(asked) = asked.filter(|_| waste == Some(Waste::Warming)) {
+            self.shared().relaying.keeper.note_forgone(asked);
+        }
+        if would_hit {
+            self.freshness().enter_forgone(account.price().unwrap_or_default());
+        }
         match self.hindrance(route, finished, waste) {
             Some(reason) => account.note_hindered(&self.login.user, reason, sent.elapsed()),
             None => {

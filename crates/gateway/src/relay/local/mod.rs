@@ -64,6 +64,8 @@ pub struct Reader {
     detour: Duration,
     /// What the questions since its last hit have cost.
     owed: Duration,
+    /// How many reads have been relayed since after a question, or for fear of one.
+    in_vain: u32,
     /// When PostgreSQL last answered the session.
     heard: Option<Instant>,
     /// The query whose columns PostgreSQL is about to give.
@@ -78,6 +80,8 @@ pub struct Errand {
     is_lone_read: bool,
     /// Whether PostgreSQL has been heard from for its sake.
     has_knocked: bool,
+    /// Whether it has been asked anything that has not led to a hit, a study or a fill.
+    is_in_vain: bool,
     /// When it began to wait for anything of ours.
     waiting_since: Option<Instant>,
     /// Its last query that was found to have no cache.
@@ -290,6 +294,7 @@ impl<C: Client> RelayedSession<'_, C> {
         self.catch_up_client();
         if draft.reads > 0 {
             (self.reader.foresight, self.reader.detour) = (recheck::FORESIGHT, Duration::ZERO);
+            self.note_progress();
         }
         self.shared().relaying.cached_reads.add(draft.reads);
     }

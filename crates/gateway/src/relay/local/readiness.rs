@@ -232,6 +232,7 @@ impl<C: Client> RelayedSession<'_, C> {
             before.version != vetted.version || (vetted.is_monotonic && !before.is_monotonic)
         }) {
             self.seen = Floor { moment: asked.max(self.seen.moment), snapshot: None };
+            self.reader.in_vain = 0;
         }
         self.standing.serve(vetted);
     }

@@ -3,7 +3,7 @@
 //! A question is charged the least time that one of its kind has taken, as a hit is credited the least of its query.
 //! An overloaded PostgreSQL makes all of them slow, just when reads must not be sent to it.
 //!
-//! Invariant: each cost is charged once, to the next hit.
+//! Invariants: each cost is charged once, to the next hit. A session whose questions lead to none is seldom asked.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -19,6 +19,9 @@ use crate::relay::{Client, RelayedSession};
 const COSTLY: Duration = Duration::from_millis(10);
 /// No hit is charged more for the questions before it.
 const MOST_OWED: Duration = Duration::from_millis(20);
+/// Once so many of a session's reads in a row have been relayed after a question, only one in so many more gets one.
+/// That is a prime, so that it falls on each read of a page in turn.
+const IN_VAIN: (u32, u32) = (32, 61);
 
 /// A kind of question.
 #[derive(Clone, Copy)]
@@ -37,6 +40,7 @@ pub(super) enum Waste {
     Resting,
     Warming,
     Locks,
+    Questions,
 }
 
 impl Waste {
@@ -47,6 +51,7 @@ impl Waste {
             }
             Waste::Warming => "automatic caches were warming up",
             Waste::Locks => "in a transaction, its locks would cost PostgreSQL more than it does",
+            Waste::Questions => "checks of its session had lately led to no hit",
         }
     }
 }
@@ -65,7 +70,28 @@ impl<C: Client> RelayedSession<'_, C> {
         }
         let price = Duration::from_nanos(least.load(Relaxed));
         self.reader.owed = MOST_OWED.min(self.reader.owed + price);
+        self.errand.is_in_vain = true;
         price
+    }
+
+    /// For a hit, a study or a fill. The last two have limits of their own.
+    pub(super) fn note_progress(&mut self) {
+        (self.reader.in_vain, self.errand.is_in_vain) = (0, false);
+    }
+
+    /// For a read that is about to be relayed. While the caches are only behind, reads go on taking turns for that.
+    pub(super) fn note_no_hit(&mut self) {
+        let was_asked = std::mem::take(&mut self.errand.is_in_vain) && self.spill.is_none();
+        let is_in_vain = was_asked || self.is_left_unasked();
+        self.reader.in_vain = self.reader.in_vain.wrapping_add(is_in_vain.into());
+    }
+
+    fn is_left_unasked(&self) -> bool {
+        let (in_vain, version) = (self.reader.in_vain, self.shared().cluster.catalog_version());
+        in_vain >= IN_VAIN.0
+            && !in_vain.is_multiple_of(IN_VAIN.1)
+            && self.standing.trusted().is_none()
+            && self.standing.vetting().is_some_and(|it| it.version == version)
     }
 
     /// The account of a hit that has saved this `time`, or its shape's price if that is more.
@@ -88,17 +114,19 @@ impl<C: Client> RelayedSession<'_, C> {
         account
     }
 
+    /// Whether it has a cache or a kept result.
+    pub(super) fn is_at_hand(&self, route: &Route, asked: Option<u64>) -> bool {
+        route.cached.is_some()
+            || asked.is_some_and(|it| self.shared().relaying.keeper.has_result(it))
+    }
+
     /// Why a read had better be relayed. `asked` is as in the key of its kept result, unless it has a cache.
     pub(super) fn waste(&self, route: &Route, asked: Option<u64>) -> Option<Waste> {
-        let (shared, block, cached) = (self.shared(), &self.reader.block, route.cached.as_ref());
+        let (shared, block) = (self.shared(), &self.reader.block);
         let is_cheap = || price_of(route, route.account(shared)) < COSTLY;
         let is_spared = || !route.is_asked_for() && is_cheap();
         let keeper = &shared.relaying.keeper;
-        let needs_no_fill = || {
-            cached.is_some()
-                || keeper.are_caches_coming()
-                || asked.is_some_and(|it| keeper.has_result(it))
-        };
+        let needs_no_fill = || keeper.are_caches_coming() || self.is_at_hand(route, asked);
         let is_unpaying =
             || block.is_left && is_cheap() || route.account(shared).is_cheaper_than_locking();
         let waste = match self.freshness().service() {
@@ -107,6 +135,7 @@ impl<C: Client> RelayedSession<'_, C> {
             _ if self.talk.in_upstream_block() && block.opener.is_none() && is_unpaying() => {
                 Waste::Locks
             }
+            _ if self.is_left_unasked() && is_cheap() => Waste::Questions,
             _ => return None,
         };
         // Such a session may have to do without PostgreSQL.

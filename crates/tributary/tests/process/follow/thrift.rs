@@ -187,6 +187,32 @@ async fn a_session_is_not_asked_again_after_a_plain_read_or_a_duplicate_key() {
 }
 
 #[tokio::test]
+async fn a_session_that_is_asked_in_vain_is_seldom_asked_until_it_has_a_hit() {
+    let pair = Pair::start(1).await;
+    run(&pair.direct("postgres").await, "ALTER ROLE app SET log_statement = 'all'").await;
+    let client = pair.through(0, "app").await;
+    run(&client, TABLE).await;
+    pair.expect_cached(&client, READ, "0").await;
+    let questions = || pair.postgres.log().matches("current_schemas").count();
+    // No cache answers under this.
+    run(&client, "SET extra_float_digits = 0").await;
+    until("a hundred reads with few questions", async || {
+        let before = questions();
+        for _ in 0..100 {
+            assert_eq!(answer(&client, READ).await, "0");
+        }
+        questions() < before + 10
+    })
+    .await;
+    run(&client, "RESET extra_float_digits").await;
+    pair.expect_cached(&client, READ, "0").await;
+    run(&client, "UPDATE t SET n = 1").await;
+    let before = questions();
+    assert_eq!(answer(&client, READ).await, "1");
+    assert!(questions() > before);
+}
+
+#[tokio::test]
 async fn results_that_lose_while_they_grow_are_filled_unheld_and_served_once_they_stop() {
     let pair = Pair::start_automatic(1).await;
     let client = pair.through(0, "app").await;

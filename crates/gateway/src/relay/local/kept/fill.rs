@@ -14,7 +14,7 @@ use tributary_upstream::{Message, Rows, put_message};
 use tributary_value::wire::Format;
 
 use super::aside::{Replies, put_limits};
-use super::{Keepable, Question};
+use super::{Keepable, Question, UNPAYING};
 use crate::codec::{Body, messages};
 use crate::relay::conversation::{
     put_own_definition, put_own_plan, put_own_read, put_own_statement,
@@ -116,9 +116,7 @@ impl<C: Client> RelayedSession<'_, C> {
         let usual = keeper.sighting(key.asked).or_relay()?;
         require(query.question.binding.is_none_or(|it| it.len() <= MAX_BINDING_BYTES))?;
         if query.shape.is_resting() {
-            return Err(
-                self.decline(&query.question.route, "they cost more to keep than they save")
-            );
+            return Err(self.decline(&query.question.route, UNPAYING));
         } else if query.may_be_given_the_time() {
             return Err(
                 self.decline(&query.question.route, "one of its values could be 'now' or 'today'")
@@ -149,6 +147,7 @@ impl<C: Client> RelayedSession<'_, C> {
         });
         query.shape.note_fill(began.elapsed().saturating_sub(usual * u32::from(filled.is_some())));
         self.pay(Toll::Fill, began.elapsed());
+        self.note_progress();
         let Some(Filled { kept, grounds }) = filled else {
             keeper.forget_sighting(key.asked);
             self.errand.sighted = None;
@@ -167,7 +166,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 kept.rows.len(),
             );
         }
-        let kept = Arc::new(Kept { saves: usual, ..kept });
+        let kept = Arc::new(Kept { saves: usual, shape: Arc::downgrade(query.shape), ..kept });
         let is_as_keyed = |values: &[Option<String>]| {
             let mut values = query.recipe.settings.iter().zip(values);
             values.all(|(name, value)| self.setting(name) == Some(value.as_deref()))

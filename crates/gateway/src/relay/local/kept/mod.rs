@@ -30,6 +30,7 @@ use crate::relay::{Client, RelayedSession};
 
 /// About how long PostgreSQL takes to describe a statement.
 const DESCRIBING: Duration = Duration::from_micros(100);
+const UNPAYING: &str = "they cost more to keep than they save";
 
 /// What a client wants to know.
 struct Question<'b> {
@@ -48,7 +49,7 @@ struct Question<'b> {
 struct Keepable<'q> {
     question: &'q Question<'q>,
     lifted: &'q Lifted<'q>,
-    shape: &'q Shape,
+    shape: &'q Arc<Shape>,
     recipe: &'q Recipe,
     /// Of its parameters, and then of its literals.
     types: &'q [u32],
@@ -78,7 +79,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         require(is_known && self.back.lost.is_none() && self.freshness().is_leased())?;
         require(self.talk.is_plain() && !self.talk.has_live_portal())?;
         require(self.waste(&question.route, Some(asked)).is_none())?;
-        let (lifted, shape) = self.shape_of(question).await?;
+        let (lifted, shape) = self.shape_of(question, asked).await?;
         let Verdict::Keep(recipe, types) = &shape.verdict else {
             self.errand.is_pure = matches!(shape.verdict, Verdict::Unwatched(_))
                 && question.binding.is_some()
@@ -108,6 +109,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     async fn shape_of<'q>(
         &mut self,
         question: &'q Question<'_>,
+        asked: u64,
     ) -> Attempt<(Lifted<'q>, Arc<Shape>)> {
         let catalog = self.shared().cluster.catalog();
         let upstream = catalog.upstream.as_ref().or_relay()?;
@@ -122,6 +124,10 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             let mut name = vetted.ok_or(Stop::Unvetted)?.session.name();
             lifted.put_shape(&mut name);
             let known = self.keeper().shapes.get(&name, catalog.version, list);
+            if known.as_ref().is_some_and(|it| it.is_resting()) && !self.keeper().has_result(asked)
+            {
+                return Err(self.decline(&question.route, UNPAYING));
+            }
             if known.as_ref().is_none_or(|it| matches!(it.verdict, Verdict::Keep(..)))
                 || self.standing.doubts().is_altered
             {

@@ -53,6 +53,7 @@ impl<C: Client> RelayedSession<'_, C> {
         // Other sessions relay it meanwhile.
         keeper.conclude(name, Verdict::Unknown, list);
         let verdict = self.judge(lifted, &landmark).await?;
+        self.note_progress();
         Ok(keeper.conclude(name, verdict, list))
     }
 
