@@ -14,7 +14,7 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 - [Coming back with an old or empty disk](recovery.md), [even beside a dead node](pledges.md), [after a crash of only the process](vouchers.md), [moving a replica as files](parcels.md), [in several strands](strands.md), and [what a node does with its directory](data-directory.md)
 - [Running the runbook, and the history check's recoveries](runbook-runs.md)
 - [Changing what is stored](formats.md), and [directories that other builds wrote](fixtures.md)
-- [Upgrading without stopping](rolling-upgrades.md)
+- [Upgrading without stopping](rolling-upgrades.md), [drills at ten times the usual size](drills.md)
 - [The storage and Raft libraries](storage-libraries.md), and [one host interface](host.md) for production and simulation
 
 **Shards**
@@ -65,7 +65,7 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 
 **SQL**
 
-- [Values](values.md), [dates and templates](templates.md), [the front end](sql-front-end.md), [uncached reads](uncached-reads.md)
+- [Values](values.md), [NaN](nan.md), [dates and templates](templates.md), [the front end](sql-front-end.md), [uncached reads](uncached-reads.md)
 - [JSON of rows, totals, enums and addresses, without new operators](app-reads.md)
 - [DDL that commits with its transaction](migrations.md), [thousands of tables and caches](many-tables.md), and [what those that nobody reads should cost](unread-caches.md)
 - [How the catalog is stored](catalog-encoding.md)

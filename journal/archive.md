@@ -87,4 +87,5 @@ The trail's cost is lost in that noise, and is not known. It is one more put for
 - No metric says how far behind an archive is, or that it has been dropped. Only its own log does.
 - The bookmarks' type (`Trail`) is not among the pinned ones yet.
 - Untested: a rebuilt sequencer under an archive, and a backup that is taken while a `UNIQUE` is being added. The first skips cuts that go back, or ends the archive. The second has the restore mend the claims.
-- The cost to writers, in a release build on a quiet machine.
+
+[The drills](drills.md#the-archive) have figures from a release build on a quiet machine.

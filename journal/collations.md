@@ -35,8 +35,22 @@ A newer library has to be a new variant of the function, with the old one kept. 
 
 A value carries no collation, so one is taken only where it is written on a key of a query's `ORDER BY`, or on a side of an inequality. It agreed with PostgreSQL 15's ICU in nine locales.
 
+### The case of letters
+
+The database's own `lower` has to stay ASCII: stored indexes and claims hold its results, and PostgreSQL's `C` locale does the same. So, as there, the statement names a collation.
+
+| option | for | against |
+| --- | --- | --- |
+| Rust's `to_lowercase` | No library | Its tables change with the compiler, and sources store what it gives. It knows no Turkish. |
+| Carry a collation with each value in the binder | Columns could have one | Each place that builds a value or orders one must pass it on, and one that forgot would sort wrongly without a word. |
+| **`icu_casemap`, with the collation taken only where it is used up or no longer matters** | What is not listed is refused | No `max(lower(…))`, and none in a subquery's result |
+
+Only the last was built. The trap is that the collation passes through the function: `ORDER BY 1` of `lower(name COLLATE …)` sorts by ICU in PostgreSQL. The bound call names its locale, so that case is seen and handled.
+`ILIKE` is bound as `LIKE` of both sides in lower case, which is what PostgreSQL does for UTF-8. A cache of a prefix therefore reads a range.
+`fuzz/alike/cases.sql` compares it with PostgreSQL 15, in Turkish, Lithuanian and Greek too. The library's tables are newer than an old server's, so in front of one all of this is relayed.
+
 ## Next
 
 1. A collation on a column or an index, and in a window's or an aggregate's `ORDER BY`. The binder would have to carry it with each value.
-2. `lower`, `upper` and `ILIKE` beyond ASCII, from `icu_casemap`.
-3. Full-text search was not begun. It needs a source with several entries for one row, which no shard can derive today, and PostgreSQL's parser of words.
+2. `initcap` and regular expressions beyond ASCII.
+3. Full-text search was not begun. It needs a source with several entries for one row, which no shard can derive today, and PostgreSQL's parser of words, which tells hosts, paths, numbers and hyphenated words apart. A stemmer alone would give other matches than PostgreSQL's.

@@ -68,8 +68,8 @@ The build is a release one of `2b7a3200`, with no profile. A read just after a w
 
 ## Next
 
-1. **In front of an `en_US` database, a tree that is sorted by `path || ARRAY[…]` is still relayed, or kept as a reply.** `follow/src/exact.rs` takes any array function to give text.
-   [The patch](number-paths.patch) is two lines and two test cases. It compiles, but has not been run.
-2. Profile the miss of a large tree. It looks up a key for each comment, leaves included, where one read of the thread would do.
-3. A ladder for floats and `numeric`s, and `dense_rank()` of one row. Those still hold the partition.
-4. `rank() <= n` in a named partition could read a window too, as `row_number()` does.
+[Later figures](drills.md#pages), from a quiet machine, are in the drills' journal, with the profile of a large tree's miss.
+
+1. A tree's miss needs arrays that stay encoded while they are joined and compared. One read of the thread, in place of a key for each comment, would save a quarter at most.
+2. A ladder for floats and `numeric`s, and `dense_rank()` of one row. Those still hold the partition.
+3. `rank() <= n` in a named partition could read a window too, as `row_number()` does.

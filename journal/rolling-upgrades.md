@@ -39,6 +39,8 @@ None of those last writes had run, but a client could not know that, since the n
 | all kinds, 5 nodes | Nothing lost or wrong, until the machine's disk filled and ended the run. Writes once took 2.95 s to resume after a stutter, before any node had the new build. |
 | storm, 3 nodes | Every promise was kept. |
 
+With release builds on cores of their own, [the same runs, and others on 30 nodes,](drills.md#upgrades) kept every limit.
+
 *Found by reading:* a label that had outlived its store and log would have raised the next cluster that its node joined. Such a directory now counts as new.
 
 ## What is left

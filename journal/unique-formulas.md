@@ -9,7 +9,8 @@
 
 Only the second was built. `columns` are all that the formula reads, so pinning a row and noticing an update work as before. Whoever needs a key asks `plain_key`: foreign keys, orderings, the caches' planner, and updates that go by a claim.
 
-- **A formula cannot fail,** so making a claim cannot. That leaves out arithmetic, `||` and `->>`. To take those, the claim has to return the error, and the index's own check cannot share its name with the constraint.
+- **A formula cannot fail,** so making a claim cannot. That leaves out arithmetic and casts from text. To take those, the claim has to return the error, and the index's own check cannot share its name with the constraint.
+  `||` and `->>` were refused at first too, and need not have been. A stored `jsonb` always has parts, and `||` fails only for length, which a claim checks once it is made. Four joined values at most keep that bounded.
 - A lookup or an `ON CONFLICT` uses the index only if it has each of its conditions, written the same way. PostgreSQL also proves some that are implied.
 - A `Unique` without a formula is stored as the same bytes as before.
 
