@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use futures::future::{join, join_all};
 use tokio::time::{Instant, sleep};
-use tributary_epoch::{LEASE, NodeId};
+use tributary_epoch::{Epoch, LEASE, NodeId, NodeState};
 use tributary_host::Bug;
 use tributary_host::memory::Conditions;
 use tributary_sim::{Fleet, Layout};
@@ -187,25 +186,26 @@ async fn once_many_nodes_falter_no_write_waits_for_a_lease_and_no_read_is_stale(
     assert_eq!(faults(fleet, story).await, 0);
 }
 
-/// A third of the nodes stand aside, one after another.
+/// For a second, one node after another says that it is behind, and soon that it is not.
 #[tokio::test(start_paused = true)]
 async fn changes_of_many_nodes_share_few_memberships() {
     let stage = stage(100, None).await;
-    let (fleet, last) = (&stage.fleet, outsider(&stage.fleet));
-    let witness = fleet.node(root(fleet)).unwrap().cluster;
-    let stand_aside = async |turn: usize| {
-        sleep(15 * turn as u32 * MS).await;
-        fleet.node(last - 2 * turn).unwrap().cluster.stand_aside().await;
-    };
-    let watch = async {
-        let (mut memberships, mut times) = (witness.watch_membership(), Vec::new());
-        while memberships.borrow_and_update().slow_nodes().len() < 33 {
-            memberships.changed().await.unwrap();
-            times.push(Instant::now());
+    let fleet = &stage.fleet;
+    let mut memberships = fleet.node(root(fleet)).unwrap().cluster.watch_membership();
+    let (mut changes, nodes) = (0, fleet.nodes());
+    let falter = async {
+        for node in &nodes {
+            node.cluster.steering().report_state(NodeState::Recovering, Epoch(0));
+            sleep(10 * MS).await;
         }
-        times
     };
-    let (times, _) = busy(fleet, join(watch, join_all((0..33).map(stand_aside)))).await;
-    let gaps = Vec::from_iter(times.windows(2).map(|it| it[1] - it[0]));
-    assert!(gaps.len() > 3 && gaps.iter().all(|it| (40 * MS..200 * MS).contains(it)), "{gaps:?}");
+    let count = async {
+        while memberships.changed().await.is_ok() {
+            changes += 1;
+        }
+    };
+    tokio::select! { biased; () = falter => {} () = count => {} }
+    assert!((15..=21).contains(&changes), "{changes}");
+    sleep(1000 * MS).await;
+    assert_eq!(fleet.ailment(), None);
 }
