@@ -58,7 +58,7 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 - [Small changes ride with their notices](riders.md), [cheaper frames](frames.md), and [a slower pace](idle-cost.md)
 - [Mirrors and pods](mirrors.md), [excerpts](excerpts.md), [both as one cache](source-keys.md), [a fill that calls many nodes](wide-fills.md), and [one gatherer for a site-wide ranking](gatherer.md)
 - [A rig for one of forty](one-of-forty.md), and scenarios of the cliffs
-- [The lease](lease.md), by which a pool sees its own writes, and [how long a read is held](held-reads.md), [the schedule](schedule.md) that ends most of that, [machines' clocks](clocks-of-machines.md), [a write on forty servers](large-ticks.md), [one level of the tree](one-level.md), [a thousand nodes again](a-thousand-again.md), and [barred leases under faults](barred-under-faults.md)
+- [The lease](lease.md), by which a pool sees its own writes, and [how long a read is held](held-reads.md), [the schedule](schedule.md) that ends most of that, [machines' clocks](clocks-of-machines.md), [a write on forty servers](large-ticks.md), [one level of the tree](one-level.md), [a thousand nodes again](a-thousand-again.md), [its commits and its churn](churn.md), and [barred leases under faults](barred-under-faults.md)
 - [Failing over in a third of a second](quick-failover.md)
 - [A slow machine slows only itself](slow-machines.md), [one judge of slowness](one-judge.md), and [connections and the balancer](connections.md)
 - [What hearing a write costs](hearing.md), then [digests](digests.md), [twelve nodes against three](twelve-nodes.md), and [a thousand nodes, cold or overloaded](cold-start.md)

@@ -18,7 +18,7 @@ Clients' answers are checked as in every seed. But a client seldom reads at the 
 | --- | --- | --- |
 | no bug | 700, with 5,794 of the usual faults and 241,000 reads | **0** |
 | `barred-lease-not-waited-out`: an epoch does not wait for the rest of a barred node's lease | 30 | 14 |
-| `new-root-trusts-bars`: a root that takes over bars does not wait for the last root's leases and promises | 30 | 1 |
+| `new-root-trusts-bars`: a root that takes over bars does not wait for the last root's leases and promises | 60 | 1, so it also has a story |
 
 No fault of the product was found. Every failure with a planted bug came from the check of each millisecond, which ends a run before its clients' reads are judged.
 A seed takes about 2 s of a core. **Not covered:** more than 21 nodes, and so deputies that ask the voters for others.
