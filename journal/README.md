@@ -20,7 +20,7 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 **Shards**
 
 - [One budget for background work](background.md), [building a cache under load](backfill.md), and [why no entry can stop a log](bounded-entries.md)
-- [Row locks that wait](row-locks.md), [how statements take them](locking-statements.md), [handing a hot row on](handovers.md), and [lines of prepares](lines-of-prepares.md)
+- [Row locks that wait](row-locks.md), [how statements take them](locking-statements.md), [handing a hot row on](handovers.md), [lines of prepares](lines-of-prepares.md), and [what they all come to](transactions-measured.md)
 - [A key's changes cost only that key](change-log.md), [a large write goes in rounds](rounds.md), [a larger one by way of the disk](spools.md), [reads that outlast their epoch](long-reads.md), and [claims in bulk](bulk-claims.md)
 - [Applying writes](shard-apply.md), [reading a shard as it was](shard-reads.md), [reaching shards](shard-access.md)
 - [Transactions without locks](transactions.md), [no anomaly that PostgreSQL forbids](isolation.md), [where a ranking is kept](rankings.md), [caching trees, windows and ranks](forum-pages.md), [collations](collations.md), and [unique indexes with a formula](unique-formulas.md)

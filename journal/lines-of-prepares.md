@@ -69,6 +69,8 @@ The aims were half of PostgreSQL's rate for TPC-B and `-N`, its whole rate for t
 
 ## Next
 
+The first and the last were [measured later](transactions-measured.md).
+
 1. On a quiet machine, run TPC-B on four shards with and without each of those three changes.
 2. The profile of `-N` is flat. The leader's core is full, 45% of it in the kernel and 23% in `sendto`. So send fewer messages: let a release ride with the commit, and take the weak table lock with the first row's.
 3. Give each granted row an epoch of its own, so that a grant need not wait for the newest of them.

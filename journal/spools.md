@@ -40,9 +40,9 @@ They were later run to their ends, once each, on three nodes of one core with th
 
 | | seconds | |
 | --- | --- | --- |
-| `pgbench -i -s 100` | 587 | The primary keys took 420. No node passed 1.14 GB. |
+| `pgbench -i -s 100` | 587 | The primary keys took 420, and [are now quicker](bulk-claims.md). No node passed 1.14 GB. |
 | an `INSERT … SELECT` of five million rows, with a cache by their key, beside 300 transactions a second | 118 | None of those failed, during this or the next two. |
-| an `UPDATE` of them all | 219 | A `count(*)` just after it was told that its epoch was older than the shards remember. |
+| an `UPDATE` of them all | 219 | A `count(*)` just after it was told that its epoch was older than the shards remember, which [is fixed](long-reads.md). |
 | a `DELETE` of them all | 195 | |
 
 As each of the three showed, the other traffic stood for about ten seconds, and every node rose to 2.0 to 2.4 GB. A profile put that in the question which keys the write had changed. To answer it, a replica opened all the rounds at once,
