@@ -3,6 +3,8 @@
 //! Invariant: an answer is taken back to the [common ground](tributary_epoch::Cluster::common_ground), or else as far as
 //! its session and this node can go. Its caller then has to [wait](tributary_epoch::Cluster::await_ground) for the rest.
 
+use std::time::Duration;
+
 use bytes::BytesMut;
 use tributary_epoch::{Epoch, Unreachable};
 use tributary_host::Bug;
@@ -10,7 +12,10 @@ use tributary_schema::{KeyHash, SourceId};
 
 use crate::cache::published::Published;
 use crate::keep::Keeping;
-use crate::{At, Request, Served, Views};
+use crate::{At, Key, Request, Served, Views};
+
+/// Going back to before its key's circuit came takes a second fill, so a reader first waits this long to be let go.
+const BEFORE_ANOTHER_FILL: Duration = Duration::from_millis(50);
 
 /// From when a fill's rows at `epoch` are known to have been the same, as far as that spares them being held.
 ///
@@ -54,6 +59,10 @@ impl Views {
         }
         let (request, mut rows) = (Request { at: At::Exactly(at), ..*request }, BytesMut::new());
         let earlier = async {
+            let key = Key::new(request.cache, request.args);
+            if self.0.residents.find(&key).is_some_and(|it| it.came > at) {
+                tokio::time::sleep(BEFORE_ANOTHER_FILL).await;
+            }
             match self.answer_at_once(&request, None, &mut rows) {
                 Some(earlier) => Ok(earlier),
                 None => self.answer(&request, None, &mut rows).await,

@@ -89,8 +89,9 @@ impl Lookups {
         source: &Source,
         epoch: Epoch,
         ranges: &[KeyRange],
+        class: ReadClass,
     ) -> Option<Vec<Window>> {
-        let lookup = Lookup { may_call: false, ..self.of(source, epoch, ReadClass::Fill) };
+        let lookup = Lookup { may_call: false, ..self.of(source, epoch, class) };
         lookup.run(ranges).now_or_never()?.ok()
     }
 
@@ -239,7 +240,9 @@ impl Lookup<'_> {
             mirrors.note_demand(*source, ranges.len() as u64);
         }
         let Some(mirror) = mirrors.of(*source) else { return self.route(ranges).await };
-        if self.class == ReadClass::Fill && mirror.is_catching_up_with(self.epoch) {
+        if (self.class == ReadClass::Fill || !self.may_call)
+            && mirror.is_catching_up_with(self.epoch)
+        {
             if !self.may_call {
                 return Err(ReadError::Unavailable);
             }

@@ -212,25 +212,32 @@ impl Shards {
         self.0.lookups.lookup_table(definition, epoch, ranges)
     }
 
-    /// A fill's [`Shards::lookup`], if this node can make it by itself and without waiting. A key that
+    /// [`Shards::lookup`], if this node can make it by itself and without waiting. A key that
     /// its mirror or an excerpt has at another epoch is rolled with what the frames carry.
     pub fn lookup_at_once(
         &self,
         source: &Source,
         epoch: Epoch,
         ranges: &[KeyRange],
+        class: ReadClass,
     ) -> Option<Vec<Window>> {
-        self.0.lookups.lookup_at_once(source, epoch, ranges)
+        self.0.lookups.lookup_at_once(source, epoch, ranges, class)
     }
 
     /// Gives a fill's `haul` the keys that this node's mirrors and excerpts have, exact at `epoch`.
     pub fn lend(&self, source: &Source, epoch: Epoch, haul: &mut Haul) {
-        self.0.lookups.lend(source, epoch, haul)
+        self.0.lookups.lend(source, epoch, haul, ReadClass::Fill)
     }
 
     /// The same from this node's replicas too. `None` once one of those needs the disk or a wait.
-    pub fn lend_nearby(&self, source: &Source, epoch: Epoch, haul: &mut Haul) -> Option<()> {
-        self.0.lookups.lend_nearby(source, epoch, haul)
+    pub fn lend_nearby(
+        &self,
+        source: &Source,
+        epoch: Epoch,
+        haul: &mut Haul,
+        class: ReadClass,
+    ) -> Option<()> {
+        self.0.lookups.lend_nearby(source, epoch, haul, class)
     }
 
     /// How many other nodes a lookup of this many keys calls, on average.

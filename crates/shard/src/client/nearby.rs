@@ -17,7 +17,7 @@ type Moments = SmallVec<[(ShardId, Moment); 4]>;
 
 impl Lookups {
     /// See [`Shards::lend`](super::Shards::lend).
-    pub fn lend(&self, source: &Source, epoch: Epoch, haul: &mut Haul) {
+    pub fn lend(&self, source: &Source, epoch: Epoch, haul: &mut Haul, class: ReadClass) {
         if !haul.may_borrow() {
             return;
         }
@@ -25,17 +25,23 @@ impl Lookups {
         let lent = self.mirrors.lend(cluster, at, haul);
         if lent > 0 {
             self.note_demand(source, haul, lent);
-            self.fetcher.service.count_lookups(ReadClass::Fill, lent);
+            self.fetcher.service.count_lookups(class, lent);
         }
     }
 
     /// See [`Shards::lend_nearby`](super::Shards::lend_nearby).
-    pub fn lend_nearby(&self, source: &Source, epoch: Epoch, haul: &mut Haul) -> Option<()> {
-        self.lend(source, epoch, haul);
+    pub fn lend_nearby(
+        &self,
+        source: &Source,
+        epoch: Epoch,
+        haul: &mut Haul,
+        class: ReadClass,
+    ) -> Option<()> {
+        self.lend(source, epoch, haul, class);
         if haul.may_borrow() && !is_on_every_shard(&source.definition) {
             let mut moments = Moments::new();
             let lent =
-                haul.visit(|it, take| self.visit((source, epoch), it, &mut moments, take))?;
+                haul.visit(|it, take| self.visit((source, epoch, class), it, &mut moments, take))?;
             self.note_demand(source, haul, lent);
         }
         Some(())
@@ -44,7 +50,7 @@ impl Lookups {
     /// Shows one key of a replica, and returns whether that was exact. One that no replica here has never is.
     fn visit(
         &self,
-        (source, epoch): (&Source, Epoch),
+        (source, epoch, class): (&Source, Epoch, ReadClass),
         &Sought { key, hash, after, through }: &Sought,
         moments: &mut Moments,
         take: &mut Visitor,
@@ -54,7 +60,7 @@ impl Lookups {
         if !service.has_replica(shard) {
             return Some(false);
         }
-        service.look_up(shard, ReadClass::Fill, 1, |reader| {
+        service.look_up(shard, class, 1, |reader| {
             if source.definition.kind == SourceKind::Index {
                 let label = reader.visit_index(source.id, key, after, through, take).ok()?;
                 let is_built = label >= cluster.schema().sources.get(&source.id)?.backfilled?;

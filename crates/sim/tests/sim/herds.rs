@@ -390,6 +390,42 @@ async fn a_herd_on_busy_nodes_costs_what_one_reader_on_each_does() {
     assert!(herd.1 <= lone.1, "{herd:?} against {lone:?}");
 }
 
+/// All the while its threads are voted on, so that its readers are of many epochs.
+#[tokio::test(start_paused = true)]
+async fn a_key_that_is_being_written_is_filled_once_on_each_node_for_each_eviction() {
+    let votes = "SELECT t.id, (SELECT count(*) FROM votes v WHERE v.thread = t.id) FROM threads t \
+        WHERE t.author = $1 ORDER BY t.id";
+    for keeping_burst in [Duration::ZERO, Layout::default().config.thresholds.keeping_burst] {
+        let mut layout = Layout::default();
+        layout.config.thresholds.keeping_burst = keeping_burst;
+        let (stage, one) = (&with_cache(layout, votes).await, &votes.replace("$1", "1"));
+        stage.run("INSERT INTO threads SELECT n, 1, 0 FROM generate_series(1, 20) n").await;
+        let lone = stage.total(UPQUERIES);
+        stage.run(one).await;
+        let lone = stage.total(UPQUERIES) - lone;
+        let client = async |client: usize| {
+            let mut connection = stage.fleet.connect(client % 3).unwrap();
+            for turn in 0.. {
+                let vote = format!("INSERT INTO votes VALUES ({}, {})", 1 + client, 1000 + turn);
+                connection.execute(if client < 6 { &vote } else { one }, &[]).await.unwrap();
+                sleep(MS).await;
+            }
+        };
+        let evict = async {
+            for _ in 0..6 {
+                sleep(200 * MS).await;
+                let (before, upqueries) = (fills_by_node(stage), stage.total(UPQUERIES));
+                stage.run("EVICT CACHE c (1)").await;
+                sleep(200 * MS).await;
+                let fills = fills_by_node(stage).into_iter().zip(before).map(|(a, b)| a - b);
+                assert_eq!(Vec::from_iter(fills), [1, 1, 1], "{keeping_burst:?}");
+                assert!(stage.total(UPQUERIES) - upqueries <= 3 * lone, "{keeping_burst:?}");
+            }
+        };
+        tokio::select! { biased; () = evict => {} _ = join_all((0..45).map(client)) => {} }
+    }
+}
+
 /// Each list is a page of its own. All are read on the first node, and the lookups of the others are counted.
 #[tokio::test(start_paused = true)]
 async fn lists_on_a_busy_node_fetch_the_keys_that_they_have_in_common_once() {

@@ -102,7 +102,7 @@ impl Page {
     fn is_of(&self, request: &Request, key: &Key) -> bool {
         (self.hash, self.formats) == (key.hash, request.formats)
             && self.shelf.is_of(request.cache)
-            && *Sheet::prefetched(&self.bytes).args == *key.args
+            && *Sheet::of(&self.bytes).args == *key.args
     }
 }
 

@@ -10,7 +10,6 @@
 //!
 //! Invariant: every key that the fill read has a mark, among the body's unless it has a slot, or else a window.
 
-use prefetch_index::prefetch_index;
 use tributary_schema::varint::{put, put_number, take, take_number};
 
 use super::Window;
@@ -18,9 +17,6 @@ use super::patch::Patterns;
 use super::stamps::{Mark, mark_of};
 use crate::program::Table;
 use crate::request::Request;
-
-/// About all that comes before the reply of a page of fifty rows.
-const PREFETCHED_BYTES: usize = 2048;
 
 /// Rows of one kind show the same key of a decoration.
 pub type Kind = [u8; 2];
@@ -50,13 +46,11 @@ pub struct Slot<'a> {
 impl<'a> Sheet<'a> {
     /// About what [`Self::write`] takes.
     pub fn size(args: &[u8], table: &Table, reply: &[u8]) -> usize {
-        let (slots, names) = table.reads.size_of_decorations();
         let kinds = table.decorations() * table.rows * size_of::<Kind>();
         13 + args.len()
             + table.reads.windows().map(|it| 12 + it.after.len() + it.through.len()).sum::<usize>()
             + size_of::<Mark>() * table.reads.keys.len()
-            + 4 * slots
-            + names
+            + table.reads.size_of_slots()
             + kinds
             + reply.len()
     }
@@ -104,14 +98,6 @@ impl<'a> Sheet<'a> {
         let (body, slot_marks) = (body.as_chunks().0, slot_marks.as_chunks().0);
         let (kinds, reply) = (kinds.as_chunks().0, rest);
         Self { rows, args, body, windows, slot_marks, slots, kinds, reply }
-    }
-
-    /// Each part is found by the length of the last, so a cold page would wait for one line of memory after another.
-    #[inline]
-    pub fn prefetched(bytes: &'a [u8]) -> Self {
-        let lines = (0..bytes.len().min(PREFETCHED_BYTES)).step_by(64);
-        lines.for_each(|at| prefetch_index(bytes, at));
-        Self::of(bytes)
     }
 
     pub fn windows(mut self) -> impl Iterator<Item = Window<'a>> {

@@ -80,9 +80,9 @@ impl Reads {
         })
     }
 
-    /// How many keys its decorations read, and how many bytes those have.
-    pub fn size_of_decorations(&self) -> (usize, usize) {
-        (self.decorated.len(), self.names.len())
+    /// About what its decorations' keys take as a page's slots.
+    pub fn size_of_slots(&self) -> usize {
+        4 * self.decorated.len() + self.names.len()
     }
 
     /// The keys that its body read and that have no window, and those of its decorations, each after its decoration and its kind.

@@ -12,7 +12,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tributary_epoch::Epoch;
 use tributary_schema::{Change, Source, SourceId, SourceKind, Window};
-use tributary_shard::{Haul, Hold, KeyRange, Shards};
+use tributary_shard::{Haul, Hold, KeyRange, ReadClass, Shards};
 use tributary_value::{SqlError, SqlResult};
 
 use crate::cache::published::Published;
@@ -23,6 +23,7 @@ const MOST_LOOKED_UP: usize = 1 << 14;
 /// A step that needs more calls than these is left to the general way, which rations them.
 const MOST_CALLS: f32 = 3.0;
 
+type Asked = (Epoch, ReadClass);
 type Lookup = (Arc<Source>, Vec<KeyRange>);
 
 /// What one read has got from other nodes, and what its last run has wanted of them.
@@ -74,19 +75,20 @@ pub struct AtHand<'a> {
     shards: &'a Shards,
     cache: &'a Published,
     epoch: Epoch,
+    /// A patch is no fill, so what it borrows counts as maintenance.
+    class: ReadClass,
     fetched: &'a Fetched,
     /// On the keys of other nodes that it has lent, and whether it has given any that were only just fetched.
     holds: Mutex<(Vec<Hold>, bool)>,
 }
 
 impl<'a> AtHand<'a> {
-    pub fn new(
-        shards: &'a Shards,
-        cache: &'a Published,
-        epoch: Epoch,
-        fetched: &'a Fetched,
-    ) -> Self {
-        Self { shards, cache, epoch, fetched, holds: Mutex::default() }
+    pub fn new(shards: &'a Shards, cache: &'a Published, at: Asked, fetched: &'a Fetched) -> Self {
+        Self { shards, cache, epoch: at.0, class: at.1, fetched, holds: Mutex::default() }
+    }
+
+    fn count(&self, source: &Source, keys: usize) {
+        self.cache.count_upqueries(source.id, if self.class == ReadClass::Fill { keys } else { 0 });
     }
 
     /// On the keys of other nodes that have been read.
@@ -110,21 +112,22 @@ impl Sources for AtHand<'_> {
             self.holds.lock().1 = true;
             return Ok(windows);
         }
-        let Some(windows) = self.shards.lookup_at_once(source, self.epoch, ranges) else {
+        let Some(windows) = self.shards.lookup_at_once(source, self.epoch, ranges, self.class)
+        else {
             self.fetched.wanted.lock().push((source.clone(), ranges.to_vec()));
             return pending().await;
         };
-        self.cache.count_upqueries(source.id, ranges.len());
+        self.count(source, ranges.len());
         Ok(windows)
     }
 
     fn lend(&self, source: &Source, haul: &mut Haul) -> SqlResult<()> {
         haul.holds = Some(Vec::new());
-        self.shards.lend_nearby(source, self.epoch, haul);
+        self.shards.lend_nearby(source, self.epoch, haul, self.class);
         if let Some(mut holds) = haul.holds.take().filter(|it| !it.is_empty()) {
             self.holds.lock().0.append(&mut holds);
         }
-        self.cache.count_upqueries(source.id, haul.hashes().len() - haul.lacking().len());
+        self.count(source, haul.hashes().len() - haul.lacking().len());
         Ok(())
     }
 

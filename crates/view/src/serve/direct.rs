@@ -19,7 +19,7 @@ use tokio::time::timeout;
 use tributary_epoch::Epoch;
 use tributary_host::flights::{Flights, Role};
 use tributary_host::{Bug, Counter};
-use tributary_shard::{Work, Worth};
+use tributary_shard::{ReadClass, Work, Worth};
 use tributary_value::{Meter, SqlResult};
 
 use super::at_hand::{AtHand, Fetched};
@@ -136,8 +136,8 @@ impl Direct {
         let at = if host.has_bug(Bug::SlotRunsAhead) { cluster.newest() } else { read.epoch };
         let (sheet, mut machine) = (doubted.sheet(), Machine::take());
         let (none, rows) = (Fetched::default(), sheet.rows as u64);
-        let sources = (&AtHand::new(shards, read.request.cache, at, &none), machine.haul());
-        let patched = patch(read.request, (sheet, &doubted.slots), sources, out);
+        let sources = AtHand::new(shards, read.request.cache, (at, ReadClass::Maintenance), &none);
+        let patched = patch(read.request, (sheet, &doubted.slots), (&sources, machine.haul()), out);
         machine.put_back();
         if patched.is_none() {
             out.truncate(start);
@@ -146,7 +146,10 @@ impl Direct {
         let served = Served { epoch: read.epoch, since: doubted.since, rows };
         pages.mend(read.key.hash, doubted, &out[start..]);
         self.patches.increment();
-        read.request.cache.upkeep.record_change(false);
+        let upkeep = &read.request.cache.upkeep;
+        upkeep.record_change(false);
+        // Or a node whose circuits' steps have made it busy would soon build them again.
+        self.keeping.charge_for_circuits(upkeep.typical().unwrap_or_default().time());
         Some(served)
     }
 
@@ -154,8 +157,10 @@ impl Direct {
     pub fn read(&self, read: Read, has: Has, out: &mut BytesMut) -> Option<Answer> {
         let (Keeping { host, residents, policy, .. }, cache) = (&*self.keeping, read.request.cache);
         let cost = &cache.fill_cost;
-        let is_busy = cache.is_rank
-            || self.keeping.charge_for_circuits(cost.of_keeping() + host.hidden_work());
+        // A herd would share one circuit.
+        let herd = if has == Has::Nothing { policy.estimate(read.key.hash) / POPULAR } else { 0 };
+        let time = (cost.of_keeping() + host.hidden_work()) / u32::from(herd.max(1));
+        let is_busy = cache.is_rank || self.keeping.charge_for_circuits(time);
         let resident = residents.find(read.key);
         let suits = match &resident {
             Some(resident) => has == Has::Page || self.keeping.reassembles(resident),
@@ -290,8 +295,8 @@ impl Direct {
             return Err(Failure::Other);
         }
         let read_at = Epoch(epoch.0 - u64::from(host.has_bug(Bug::DirectFillLags)));
-        let (sources, mut machine) =
-            (AtHand::new(shards, cache, read_at, fetched), Machine::take());
+        let sources = AtHand::new(shards, cache, (read_at, ReadClass::Fill), fetched);
+        let mut machine = Machine::take();
         let (table, took) = Took::by(|| evaluate(request, &mut machine, &sources, out));
         let outcome = table.inspect_err(|_| out.truncate(start)).map(|table| {
             [&self.fills, &cache.fills].into_iter().for_each(Counter::increment);

@@ -465,11 +465,8 @@ impl Filler {
                 flight,
             };
             if candidate.size() > self.largest {
-                cache.oversized.record_unkept(
-                    key.clone(),
-                    candidate.size(),
-                    cache.fill_cost.usual_time(),
-                );
+                let took = cache.fill_cost.usual_time();
+                cache.oversized.record_unkept(key.clone(), candidate.size(), took);
             }
             self.keeping.inbox.offer(candidate);
         }

@@ -190,10 +190,8 @@ impl List<'_> {
     /// Keeps the list whole, if it comes back. That is before its parts are popular.
     fn adopt(&self, misses: &Misses, request: &Request, whole: &Key, bytes: usize) {
         let Keeping { policy, residents, .. } = &*misses.keeping;
-        let (saving, reads) = (
-            request.cache.fill_cost.saving_of_parts(self.elements.len()),
-            policy.record(whole.hash),
-        );
+        let saving = request.cache.fill_cost.saving_of_parts(self.elements.len());
+        let reads = policy.record(whole.hash);
         let is_costly = |args: Row| {
             residents.find(&Key::new(request.cache, &args)).is_some_and(|it| it.is_costly)
         };
@@ -213,10 +211,8 @@ impl List<'_> {
         let (mut union, mut missing) = (Union::default(), Vec::new());
         let are_cheap = self.way == Way::Cheapest && !request.cache.fill_cost.has_costly_parts();
         for args in self.parts() {
-            let (key, request) = (
-                Key::new(request.cache, &args),
-                Request { args: &args, at: At::Exactly(epoch), ..*request },
-            );
+            let key = Key::new(request.cache, &args);
+            let request = Request { args: &args, at: At::Exactly(epoch), ..*request };
             let answer = match misses.keeping.residents.read(&request, &key, epoch, out) {
                 None if are_cheap => {
                     misses.direct.read_part(Read { request: &request, key: &key, epoch }, out)

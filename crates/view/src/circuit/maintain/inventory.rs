@@ -364,16 +364,10 @@ impl Inventory {
         let history = History::new(step, Shown::new(listing));
         let reads = Popularity::new(reads, self.residents.now());
         parking.set_heard(heard);
+        let (is_needed, is_costly, came) = (is_needed.into(), saving.is_costly(), step.end);
+        let resident = Resident { cache, key, reads, history, parking, is_needed, is_costly, came };
         let held = Held {
-            resident: Arc::new(Resident {
-                cache,
-                key,
-                reads,
-                history,
-                parking,
-                is_needed: is_needed.into(),
-                is_costly: saving.is_costly(),
-            }),
+            resident: Arc::new(resident),
             state: Some(state),
             keys: Sorted::Flat(keys.into_vec().into()),
             crowds,

@@ -103,10 +103,8 @@ impl Job {
         if self.is_stale {
             return Ok(self.refill_if_possible().await);
         }
-        let (plan, old) = (
-            &self.resident.cache.definition.plan,
-            self.resident.history.latest().value.listing.clone(),
-        );
+        let plan = &self.resident.cache.definition.plan;
+        let old = self.resident.history.latest().value.listing.clone();
         let args = row::decode(&self.resident.key.args)?;
         let (mut circuit, weight) = self.state.wake(self.is_busy);
         let sharing = self.resident.cache.sharing(&self.subplans, self.step.end);

@@ -258,10 +258,8 @@ impl Maintainer {
             None if !is_full => policy.move_bar(0.0, 1.0),
             None => {}
         }
-        let (room, most) = (
-            shared.saturating_sub(self.used() + stamps),
-            EVICTIONS_OVER_BUDGET * VISITS_TO_A_FREEING,
-        );
+        let room = shared.saturating_sub(self.used() + stamps);
+        let most = EVICTIONS_OVER_BUDGET * VISITS_TO_A_FREEING;
         keeping.pages.fit(room, most, (policy, residents.now()), || draw(&mut self.random));
         let held = self.held() + stamps + keeping.pages.bytes();
         residents.allow_replies(budget.saturating_sub(held).min(budget / 4));

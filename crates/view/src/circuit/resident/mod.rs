@@ -39,6 +39,8 @@ pub struct Resident {
     pub is_needed: AtomicBool,
     /// Whether its fill was.
     pub is_costly: bool,
+    /// It answers for no epoch before this one.
+    pub came: Epoch,
 }
 
 /// Only under a filter that names it, which may pick one cache. `tributary bench overload` reads these.
