@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
-use futures::TryFutureExt;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -183,7 +182,7 @@ async fn on_processes(options: &Options, dir: PathBuf, recorder: &Arc<Recorder>)
     let backups = (options.backups)
         .then(|| tokio::spawn(backup::take_some(load.clone(), config.clone(), duration)));
     let saboteur = Saboteur::new(&mut cluster, load.clone(), options.seed);
-    let ran = saboteur.run(&kinds, duration).and_then(|()| load.check_results_were_kept()).await;
+    let ran = saboteur.run(&kinds, duration).await;
     match ran {
         Ok(()) => load.finish(clients, options.settling()).await,
         Err(error) => {

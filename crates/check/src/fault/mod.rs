@@ -216,6 +216,7 @@ impl<'a> Saboteur<'a> {
         let end = Instant::now() + duration;
         let mut round = Vec::new();
         self.recover().await?;
+        self.load.await_kept_results().await?;
         loop {
             if round.is_empty() {
                 round = kinds.to_vec();

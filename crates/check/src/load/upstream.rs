@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rand::Rng;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::session::{Session, Settings};
 use super::{Client, Connection, Load, Target, explain};
@@ -19,6 +19,8 @@ const CLOCK_READING: Duration = Duration::from_millis(250);
 
 /// As many as the native caches must have.
 const LEAST_KEPT_HITS: u64 = 200;
+/// How long they may take for those, once the caches are in use.
+const WARMING: Duration = Duration::from_secs(30);
 
 pub struct Upstream {
     pub target: Target,
@@ -74,16 +76,23 @@ impl Load {
         Ok(())
     }
 
-    /// Nor does one with kept results, unless they have answered.
-    pub async fn check_results_were_kept(&self) -> Result<()> {
-        if self.keeps_results() {
-            let sql = "SELECT hits FROM tributary.queries WHERE query LIKE '%to_tsvector%'";
-            let hits = Connection::open(&self.target(0)).await?.text(sql).await?.concat();
-            let hits = hits.iter().map(|it| it.parse::<u64>()).sum::<Result<u64, _>>()?;
-            eprintln!("kept results answered {hits} reads");
-            ensure!(hits >= LEAST_KEPT_HITS, "kept results to answer more than {hits} reads");
+    /// Nor does one with kept results, unless they are answering when its faults begin. Cheap reads are relayed at first.
+    pub async fn await_kept_results(&self) -> Result<()> {
+        if !self.keeps_results() {
+            return Ok(());
         }
-        Ok(())
+        let (connection, began) = (Connection::open(&self.target(0)).await?, Instant::now());
+        loop {
+            let sql = "SELECT hits FROM tributary.queries WHERE query LIKE '%to_tsvector%'";
+            let hits = connection.text(sql).await?.concat();
+            let hits = hits.iter().map(|it| it.parse::<u64>()).sum::<Result<u64, _>>()?;
+            if hits >= LEAST_KEPT_HITS {
+                eprintln!("kept results answered {hits} reads after {:.1?}", began.elapsed());
+                return Ok(());
+            }
+            ensure!(began.elapsed() < WARMING, "kept results to answer more than {hits} reads");
+            sleep(Duration::from_millis(200)).await;
+        }
     }
 
     /// PostgreSQL has more ways than 40001 to say that nothing happened, and its own for going away.
