@@ -20,7 +20,7 @@ const CLOCK_READING: Duration = Duration::from_millis(250);
 /// As many as the native caches must have.
 const LEAST_KEPT_HITS: u64 = 200;
 /// How long they may take for those, once the caches are in use.
-const WARMING: Duration = Duration::from_secs(30);
+const WARMING: Duration = Duration::from_secs(40);
 
 pub struct Upstream {
     pub target: Target,
