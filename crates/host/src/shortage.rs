@@ -2,15 +2,18 @@
 //!
 //! A steady shortage makes no pause that a timer would notice: a thread that sleeps gets a core as soon as it wakes.
 //!
-//! Invariant: waiting for this process's own threads is never counted, since that is only being busy.
+//! Invariant: waiting for this process's own threads is never counted, since that is only being busy. Nor is that of a
+//! worker that only [lingers](crate::workers::linger).
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::Host;
+use crate::workers::LENT;
 
 /// A worker that is stuck is relieved by another thread, so they are looked for again this often.
 const CENSUS: Duration = Duration::from_secs(10);
@@ -69,11 +72,12 @@ impl Gauge {
             let tasks = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
             (self.workers, self.counted) = (tasks.filter_map(Thread::open).collect(), Some(now));
         }
+        let lent = LENT.swap(0, Relaxed) as f64 / 1e9;
         let before = self.read.replace((now, cpu)).filter(|_| !times.is_empty());
         let Some((then, cpu_then)) = before else { return Shortage::default() };
         let [ran, waited] = [0, 1].map(|at| times.iter().map(|it| it[at]).sum::<f64>());
         let own_others = (cpu.saturating_sub(cpu_then).as_secs_f64() - ran).max(0.0);
         let share = |time: f64| (time / (now - then).as_secs_f64() / times.len() as f64) as f32;
-        Shortage { ran: share(ran), waited: share((waited - own_others).max(0.0)) }
+        Shortage { ran: share(ran), waited: share((waited - own_others - lent).max(0.0)) }
     }
 }

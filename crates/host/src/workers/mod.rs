@@ -44,6 +44,7 @@ pub use self::priority::interrupt_workers;
 use self::queue::Cause;
 pub use self::relief::is_one_too_many;
 pub use self::socket::{HangUp, Presence, Socket};
+pub(crate) use self::worker::LENT;
 use self::worker::Worker;
 
 /// A client that joins a busy node is a latecomer for this long, as long as a dead node is waited for.

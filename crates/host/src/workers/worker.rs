@@ -42,10 +42,16 @@ const QUIET: u64 = 2_000_000_000;
 const LONG_NAP: Duration = Duration::from_millis(200);
 /// The longest that giving way takes when no other thread wants the core.
 const EMPTY_YIELD: u64 = 2_000;
+/// The same for a whole turn that finds no work.
+const EMPTY_TURN: u64 = 20_000;
 /// A thread that is given the core for longer than this is one that will always take it.
 const LONG_YIELD: u64 = 1_000_000;
 /// The worker then sleeps rather than polls for a while, since a sleeper gets its core back at once.
 const REST: u64 = 50_000_000;
+
+/// For how long others have had the cores of lingering threads. The kernel counts that as waiting, though they would
+/// otherwise have slept.
+pub static LENT: AtomicU64 = AtomicU64::new(0);
 
 #[repr(align(128))]
 pub struct Worker {
@@ -187,7 +193,12 @@ pub async fn work(workers: &'static Workers, index: usize, duty: &Duty) {
             false => is_sentry.then(|| nap(workers, now)),
         };
         if is_polling && !has_run {
-            let gone = thread.give_way(if has_slept { now } else { started });
+            let idle_since = if has_slept { now } else { started };
+            let gone = thread.give_way(idle_since);
+            let turn = workers.nanos() - idle_since;
+            if turn > EMPTY_TURN && !workers.is_polling.load(Relaxed) {
+                LENT.fetch_add(turn, Relaxed);
+            }
             if gone > LONG_YIELD {
                 rests_until = now + REST;
             }
