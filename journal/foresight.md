@@ -61,4 +61,10 @@ As plain columns it took 230 and 330, and prepared 75 and 120. Only the last wou
 - **The account is of PostgreSQL's CPU.** Waits that many sessions share count once, so a busy app can be served although its pages wait longer.
 - **DDL through a node costs a probe,** even during a rest. A script that makes and drops a temporary table on each page cost PostgreSQL ten times what it did straight. While hits wait, that hold could go,
   but a migration counts on it for the list of routines that alter tables.
+- **A backfill that begins during a hiccup still takes every cache away.** A table is [detached](tripwires.md#a-backfill) only while the stream is current. With the sender paused for 1.5 s at the start, 7 and 8% of another table's reads
+  were served, and the caches were back after 40 s. [A patch](late-stream.patch) also detaches when the log outgrows a late stream. On a test build they were then back after 15 s, but the share stayed at 8 and 9%, so it was not taken.
+  Next, see whether the sender itself can regain ground at 200,000 rows a second.
+- **Transactions of cheap reads are only relayed.** Each table's first read needs a round trip for its lock and a check of the catalogs, together about 0.5 ms.
+- **A hit among 400 clients** cost PostgreSQL 39 µs, where its query costs 293, and the aim is a tenth. Probably that is each second's vetting, on a backend that has had none. Renew it on a session that has.
+- **A copy still starts again after a restart,** and hits have no one-pass path. [The earlier steps](tripwires.md#what-is-left) hold.
 - **Following costs 8 to 10% of a core beside 1,000 commits a second,** even with nothing cached. No account switches that off.

@@ -34,8 +34,16 @@ One build with no profile, with it off and then on, alone on eight cores with th
 **A figure under 1 is no saving by a cache.** PostgreSQL runs the same statements, and is only spared waking its client, which on this virtual machine is a large part of a cheap one.
 On a machine of its own it would be neither charged nor spared that, and only the wait would change.
 
+With [the changes to warming](foresight.md#warming) too, one run of all six recorded apps, with nothing pinned, had no wrong answer:
+
+| | Lobsters | Gitea | Prisma | Spirit | Redmine | SQLAlchemy |
+| --- | --- | --- | --- | --- | --- | --- |
+| PostgreSQL's CPU saved, without following | 99% | 96% | 91% | 90% | 58% | 10% |
+| the wait, over straight | 0.22 | 0.27 | 0.37 | 0.18 | 1.15 | 1.28 |
+| following's share of a core | 17% | 16% | 34% | 23% | 30% | 8% |
+
 ## A node that seemed short of cores
 
 In one run of Django's and SQLAlchemy's pages, every relayed result was held for over 20 s, and PostgreSQL used two to six times its straight CPU. In another script results were held while hits waited, as only a node without a lease does.
 *Reasoned:* a thread that has given way is still ready to run, so the kernel counts the client's turn as waiting, and only the busy node has that. It would then be [found slow](one-judge.md), and stand aside for up to 30 s.
-So the time that a lingering thread lends is now left out of the shortage (`host/src/shortage.rs`).
+So the time that a lingering thread lends is now left out of the shortage (`host/src/shortage.rs`). Neither that cause nor the cure was confirmed by a run: watch `tributary_late` beside such pages, on quiet cores.
