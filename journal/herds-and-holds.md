@@ -38,7 +38,8 @@ The first two were found by reading, and have no test but the benchmark. A node 
 **One fill on each node is still not sure among quiet nodes.** `a_key_that_is_being_written_…` in `herds.rs` passes for busy nodes. For quiet ones it failed at the first eviction, and now fails at the second, with two fills at the key's owner. So it is ignored, as an open bug.
 The likely cause is another node's held read, which goes back by asking the owner for an epoch before its circuit came. The wait should then cover a key that is not resident here too. That was not tried.
 
-At 10,000 to 15,000 reads a second on crowded cores, before the second and third fixes, 58 of 60 evictions made three fills and two made four.
+With all four fixes, at 50,000 reads a second on three nodes of one core, **each of 20 evictions made three fills, and all seven bars were met.** With `--thrift always` each made three too,
+but the first made 3.1 upqueries for each source key, which misses that bar and is not explained. Each is one run of a test build. At 10,000 to 15,000 reads a second on crowded cores, before the second and third fixes, 58 of 60 evictions made three fills and two made four.
 
 *Wrong guesses:* that the stamps, which skip the frames while a node has no page, made the new page stale. And that an owner filled the key again while it waited for a late frame. Neither changed a count.
 
@@ -107,5 +108,6 @@ Borrowing is spread over five functions of at most 1.9% each. A mirror already a
 
 ## Next
 
-1. On the rig, two fifths of the reads that fetch are feeds, for their lists of follows. A key that is read alone speaks for no mirror, though that source is narrow. Weigh it against the memory.
-2. A circuit that was once needed stays so, and a cold start needs many. The patch above undoes that, and may pay where steps are dearer than here.
+1. Mend the second fill at a quiet owner, and stop ignoring its test.
+2. On the rig, two fifths of the reads that fetch are feeds, for their lists of follows. A key that is read alone speaks for no mirror, though that source is narrow. Weigh it against the memory.
+3. A circuit that was once needed stays so, and a cold start needs many. The patch above undoes that, and may pay where steps are dearer than here.
