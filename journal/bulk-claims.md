@@ -38,8 +38,11 @@ This serves any write of 32 rounds or more. With fewer, a range could hold milli
 
 The first of the last row was being profiled. Those builds answered before their rounds were stored. The statement now waits until at most 128 are left, as a large write does.
 
+**`pgbench -i -s 100` took 110 s** with the last of them: 80 for the load and 30 for the keys. No node passed 1.2 GB. That is one run, with one worker for each node on shared cores.
+The old program was not run at that scale again. At half of it, on a core for each node and while being profiled, it took 66 s and 164.
+
 ## What is left
 
-- The load is now two thirds of it. The client's node takes three times the CPU of the others, and its profile is flat but for fresh memory. It still drafts 250,000 rows in memory before it starts again with a spool.
+- The load is now about 70% of it. The client's node takes three times the CPU of the others, and its profile is flat but for fresh memory. It still drafts 250,000 rows in memory before it starts again with a spool.
 - Beside other clients, a build is as slow as it was. One writer of the table, at any time, wastes the attempt.
 - A duplicate is found by the batches, after the attempt has failed, so that takes up to a fifth longer than it did.
