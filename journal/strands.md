@@ -41,4 +41,5 @@ That chunk now says how long each strand was.
    Those would cost no work for each key, which matters most to a sender with clients. The upper levels would follow as keys and deletions, which RocksDB's iterators do not show, but `rocks/direct/format.rs` can read.
    Whether RocksDB will take such a file over a range that was just deleted was not tried.
 2. **On forty servers a node with an empty disk was ready only after 47 s,** against the aim of 15, under load and before this change. Its mirrors are 730 MB, so that is about 15 MB/s, beside its replicas. Each source has only 0.5 MB in flight.
-   [A patch](pod-lines.patch) triples that, but whether the window or the network was the limit is not known. If it was the network, strands may now slow the mirrors further, and should wait for them.
+   On such machines a seed's call took 20 to 28 ms, so that window allows about 20 MB/s. **A node's mirrors now share 2 MB more, while they have a donor.** In the simulator, one round trip of 24 ms then brought 2.7 MB.
+   It was not run on real machines. If those calls were slow for the network's bandwidth, this gains nothing, and strands should wait for the mirrors. The node at the top of the donors' tree still reads the shards, eight seeds at a time.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use tributary_epoch::ShardId;
+use tributary_host::memory::Conditions;
 use tributary_sim::Layout;
 
 use crate::stage::Stage;
@@ -192,6 +193,29 @@ async fn a_large_cluster_mirrors_an_index_soon_after_building_it_on_however_many
         (calls(&stage, "seed.share"), stage.total("tributary_mirror_bytes")),
         (seeds, bytes)
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_mirror_gets_over_a_mebibyte_from_its_donor_in_one_round_trip() {
+    const ROUND_TRIP: Duration = Duration::from_millis(24);
+    let stage = cached(Layout::default(), 16 << 20).await;
+    stage.run("UPDATE users SET name = repeat(name, 300)").await;
+    until_mirrored(&stage).await;
+    let machine = stage.fleet.machine_of(tributary_epoch::NodeId(3)).unwrap();
+    stage.fleet.cut_power(machine);
+    let delay = ROUND_TRIP / 2;
+    stage.fleet.network.set_conditions(Conditions { delay, ..Conditions::default() });
+    stage.fleet.boot(machine);
+    let bytes =
+        |it: tributary_node::Node| it.host.metrics().total("tributary_mirror_bytes") as usize;
+    let (mut held, mut most) = (0, 0);
+    for _ in 0..200 {
+        sleep(ROUND_TRIP).await;
+        let now = stage.fleet.node(machine).map_or(0, bytes);
+        most = most.max(now.saturating_sub(std::mem::replace(&mut held, now)));
+    }
+    assert!(most > 1 << 20, "{most} of {held} bytes");
+    check(&stage).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -28,8 +28,6 @@ use crate::client::epochs::reach;
 const KEYS_AT_ONCE: usize = 32;
 /// One seed takes a thread for well under a millisecond.
 const SEED_BLOCKS: usize = (64 << 10) / BLOCK_BYTES;
-/// Enough to hide the round trips, and to keep a replica's disk threads busy. The budget is what paces them.
-const SEEDS_AT_ONCE: usize = 8;
 /// A feeder that is behind lets other tasks run after this many frames.
 const FRAMES_AT_ONCE: u64 = 8;
 /// A large write's past is forgotten once it takes one part in so many of the memory, or these bytes.
@@ -74,11 +72,13 @@ impl Feeder {
         let (mut next, mut rested) = (Some(0), Instant::now());
         loop {
             self.account();
-            while let Some(from) = next.filter(|_| seeds.len() < SEEDS_AT_ONCE) {
+            while let Some(from) = next
+                && let Some(turn) = seeder.turn(seeds.len())
+            {
                 let gap = self.next_gap(from);
                 next = gap.as_ref().map(|gap| gap.end);
                 // In a task of its own, or while this one is busy it would keep its place in the budget's line unused.
-                seeds.extend(gap.map(|gap| fetcher.host.run(seeder.clone().seed(gap))));
+                seeds.extend(gap.map(|gap| fetcher.host.run(seeder.clone().seed(gap, turn))));
                 rested = Instant::now() + mirrors.config.survey_every;
             }
             let (label, has_gaps) = (self.extent().0, self.accounted.missing > 0);

@@ -46,7 +46,7 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::timeout;
 use tributary_epoch::Epoch;
 use tributary_host::{Counter, Gauge};
@@ -118,6 +118,8 @@ pub(super) struct Mirrors {
     /// Of the mirrors alone.
     bytes: AtomicUsize,
     is_warm: AtomicBool,
+    /// Places for the seeds that a mirror has under way beyond its own few.
+    further_seeds: Arc<Semaphore>,
     /// Told when one has taken a large write, or given that up.
     caught_up: Notify,
     service: Arc<Service>,
@@ -166,7 +168,20 @@ impl Mirrors {
         let (held, demand, bytes, is_warm, caught_up) = Default::default();
         let excerpts = Excerpts::new(config.memory / SPARE_SHARE, config.memory / SURE_SHARE / 2);
         let service = fetcher.service.clone();
-        Self { config, held, demand, excerpts, bytes, is_warm, caught_up, service, store, meters }
+        let further_seeds = Arc::new(Semaphore::new(seed::FURTHER_SEEDS));
+        Self {
+            config,
+            held,
+            demand,
+            excerpts,
+            bytes,
+            is_warm,
+            further_seeds,
+            caught_up,
+            service,
+            store,
+            meters,
+        }
     }
 
     pub fn of(&self, source: SourceId) -> Option<Arc<Mirror>> {

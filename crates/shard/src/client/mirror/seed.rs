@@ -14,6 +14,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep};
 use tributary_epoch::{Epoch, NodeId, ShardInfo};
 use tributary_host::{self as host, Address, CallError, Chore, Host, Responder};
@@ -29,6 +30,11 @@ use crate::client::epochs::moment;
 use crate::messages::{Answer, Question};
 use crate::{Extract, ReadClass};
 
+/// For each mirror. Enough to keep a replica's disk threads busy. The budget is what paces them.
+const SEEDS_AT_ONCE: usize = 8;
+/// A node's mirrors share these too, while they have donors. The largest then gets 100 MB a second over a round trip of
+/// 25 ms. With as many for each mirror, the calls on a narrow link would time out behind each other.
+pub(super) const FURTHER_SEEDS: usize = 32;
 /// About what a seed takes of a thread.
 const COST: Duration = Duration::from_millis(1);
 /// Seeds are bulk traffic and nobody waits for them, so a slow donor is borne with.
@@ -82,6 +88,11 @@ struct Piece {
     is_whole: bool,
 }
 
+/// Leave to have one seed under way.
+pub struct Turn {
+    _further: Option<OwnedSemaphorePermit>,
+}
+
 pub struct Seeder {
     fetcher: Arc<Fetcher>,
     mirrors: Arc<Mirrors>,
@@ -101,7 +112,16 @@ impl Seeder {
         Self { fetcher, mirrors, source, layout, resting: Mutex::default() }
     }
 
-    pub async fn seed(self: Arc<Self>, numbers: Range<usize>) -> Option<Seed> {
+    /// `None` if no seed may begin beside so many that are `under_way`.
+    pub fn turn(&self, under_way: usize) -> Option<Turn> {
+        if under_way < SEEDS_AT_ONCE {
+            return Some(Turn { _further: None });
+        }
+        self.donor()?;
+        Some(Turn { _further: Some(self.mirrors.further_seeds.clone().try_acquire_owned().ok()?) })
+    }
+
+    pub async fn seed(self: Arc<Self>, numbers: Range<usize>, _turn: Turn) -> Option<Seed> {
         self.fetcher.host.spend(Chore::Seed, COST).await;
         let mut seed = None;
         while let Some(donor) = self.donor().filter(|_| seed.is_none()) {
