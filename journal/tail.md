@@ -10,7 +10,7 @@ So the peak is the best second, and the limit is set by the worst. Three small c
 [A patch](tail-trace.patch) records every poll of a task, every look at the sockets and every wait of a read. The generator records each read that took over 1.5 ms, with its node and its wait for a connection.
 Those were joined with the kernel's switches of threads and its samples. The patch also has switches that are read from a mapped file, so variants took turns every 0.12 to 0.25 s in one running cluster.
 
-All runs had three nodes of two cores, ten cores for the generator, scale 0.01 with **the data in memory,** and a build with no profile. What the trace itself costs was not measured.
+But for one, the runs had three nodes of two cores, ten cores for the generator, scale 0.01 with **the data in memory,** and a build with no profile. What the trace itself costs was not measured.
 
 ## Where the late reads are
 
@@ -45,6 +45,14 @@ Saturated, the same cluster answered 183,000 a second in its worst hundredth of 
 | Other programs | The machine's own took a core for 4 to 10 ms twice a second, and for 20 to 40 ms once a second. The other worker steps in, unless the task that stands still is a peer's link or holds a mirror. |
 
 *A wrong guess:* stalls of 20 to 40 ms came once a second on one worker, which is when the store does its chores. We read that code for a lock before the kernel's switches showed another program.
+
+### One stall that was ours to shorten
+
+A run of 195 s had its data on the disk, and compilers on its cores, so its latencies mean nothing. No worker waited for the disk in it. A hundred tasks took over 12 ms: 88 had lost their core, one had a huge page to clear, and **11 were asleep.**
+The long ones of those came together: a mirror's feeder, and the requests of the other threads. We take it that a worker which loses its core while it reads a mirror keeps the feeder waiting for the lock, and that shuts out every other reader. The node stood still for up to 42 ms.
+
+The feeder now gives up after 0.2 ms, and tries again later (`shard/src/client/mirror/lock.rs`). Meanwhile the mirror falls behind, which reads already allow for. **The gain was not measured.**
+It should be largest where machines lose time to other tenants, as forty servers did. A feeder that loses its core while it *writes* still stops the readers, but it holds the lock far less of the time.
 
 ## A full node
 

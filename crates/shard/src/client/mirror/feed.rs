@@ -17,6 +17,7 @@ use tributary_schema::Source;
 
 use super::Mirrors;
 use super::copy::{Copy, Edit, Label, News, Size};
+use super::lock::change;
 use super::news::{PULL_PATIENCE, SLICE_PATIENCE, Wanted, slices_at_once};
 use super::plan::{BLOCK_BYTES, Layout};
 use super::seed::{Seed, Seeder};
@@ -119,11 +120,11 @@ impl Feeder {
             }
             Err(_) => None,
         };
-        let was_in_slices = std::mem::take(&mut self.copy.write().is_in_slices);
+        let was_in_slices = change(&self.copy, |it| std::mem::take(&mut it.is_in_slices)).await;
         if has_followed.is_none() {
             // Nothing is left to keep, so there is nothing to catch up with.
             let empty = Copy::new(self.layout, numbers, cluster.newest());
-            let old = std::mem::replace(&mut *self.copy.write(), empty);
+            let old = change(&self.copy, |it| std::mem::replace(it, empty)).await;
             self.fetcher.host.blocking(move || drop(old)).await;
         }
         if was_in_slices {
@@ -156,7 +157,7 @@ impl Feeder {
         let width = (1_u64 << 32).div_ceil(slices);
         let patience = if is_large { SLICE_PATIENCE } else { PULL_PATIENCE };
         if is_large {
-            self.copy.write().is_in_slices = true;
+            change(&self.copy, |it| it.is_in_slices = true).await;
         }
         let at_once = if is_large { slices_at_once(&self.fetcher, frames) } else { 1 };
         let mut firsts =
@@ -171,7 +172,7 @@ impl Feeder {
             }
             let Some((last, news)) = pulling.next().await else { return Some(()) };
             let news = news?;
-            self.copy.write().past.forget_before(self.fetcher.cluster.floor());
+            change(&self.copy, |it| it.past.forget_before(self.fetcher.cluster.floor())).await;
             if last == *hashes.end() {
                 self.take(news, label, label.ahead.into()).await;
             } else {
@@ -195,7 +196,9 @@ impl Feeder {
     /// Moves the frontier of `label` over the hashes of the news, which brings it to `end`.
     async fn take(&self, News { edits, lost }: News<'_>, label: Label, end: Label) {
         assert!(label.behind <= label.ahead, "a mirror never goes back");
-        lost.iter().for_each(|hashes| self.copy.write().lose(hashes));
+        for hashes in &lost {
+            change(&self.copy, |it| it.lose(hashes)).await;
+        }
         let (turn, most_bytes) =
             (self.mirrors.config.keys_in_a_turn, self.accounted.bytes + self.mirrors.room());
         let (mut rest, mut taken) = (&edits[..], 0);
@@ -204,7 +207,7 @@ impl Feeder {
             let last = rest[KEYS_AT_ONCE.min(turn).clamp(1, rest.len()) - 1].hash;
             let (now, later) = rest.split_at(rest.iter().take_while(|it| it.hash <= last).count());
             let reached = later.first().map(|next| Label { frontier: next.hash, ..label });
-            self.edit(&mut self.copy.write(), now, most_bytes, reached.unwrap_or(end));
+            change(&self.copy, |it| self.edit(it, now, most_bytes, reached.unwrap_or(end))).await;
             (rest, taken) = (later, taken + now.len());
             if taken >= turn && !rest.is_empty() {
                 taken = 0;
@@ -212,7 +215,7 @@ impl Feeder {
             }
         }
         if edits.is_empty() {
-            self.copy.write().label = end;
+            change(&self.copy, |it| it.label = end).await;
         }
     }
 
@@ -259,7 +262,7 @@ impl Feeder {
             self.edit(&mut blocks, &edits, self.mirrors.room(), epoch.into());
         }
         if blocks.size().bytes <= self.mirrors.room() {
-            self.copy.write().absorb(blocks);
+            change(&self.copy, |it| it.absorb(blocks)).await;
         }
         Some(())
     }

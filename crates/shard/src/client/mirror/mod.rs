@@ -29,6 +29,7 @@ mod excerpt;
 mod excerpts;
 mod feed;
 mod loan;
+mod lock;
 mod news;
 mod past;
 mod plan;
