@@ -220,8 +220,10 @@ Each verdict is by another than the change's author, unless it says otherwise.
 
 | test | change | verdict |
 | --- | --- | --- |
-| every fault run | It has no overtime, as on `8c35c5ac`. | The floor on throughput is back. In two runs of CI no sound run had needed overtime. The nearest count was 1.9 times what is demanded. |
+| every fault run | It has no overtime, as on `8c35c5ac`. | The floor on throughput is back. In two runs of CI no sound run had needed overtime, and all passed in the next. The nearest count was 1.9 times what is demanded. |
 | the shard's model | A prepare may run beside a lock's holder if both are in line. | The histories without lines assert what they did. A follower is judged on its holders' rows, and may log no refusal. But its own vote was trusted for whom it follows. The model now notes the holders itself, so it is as strict. |
 | `automatic_caches_rest_while_they_lose_…` | It times its query warm, and makes three updates for each read. | It asserts the same, of caches that lose by more. So it would miss a small loss, which no promise covers. |
 | `catches_a_direct_fill_that_lags` | Its old workload is back beside the new, for 25 s where it had 8. | It again shows that small caches meet that bug, though not that 8 s are enough. |
+| the two with `--kept` | Their 200 hits of kept results must come before the first fault, within 40 s. They were counted after the last, within the 10 s and the overtime. | The fault now meets kept results, which it mostly did not: cheap reads are relayed at first. Without overtime the old count failed 2 of 3 runs on quiet cores. **It is not as strict about time as `8c35c5ac`,** which served them at once. Neither form demands a hit after the fault. |
+| `page/tests.rs`, `pulls.rs`, `words.rs`, and the shard's model again | They have more cases, or follow a type. | As strict, or stricter. `herds.rs` has its old test back, word for word. |
 | two in `volumes.rs`, beside a hung store | They write until the node has said why and its probe fails. They stopped at the probe. | The same is demanded. A lease that lapsed for a moment ended the writes too soon, in 2 of 17 runs on a busy machine. |

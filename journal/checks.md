@@ -1279,3 +1279,8 @@ between the last that anyone was told of and the last that was sent. With `mirro
 | `88f6aec4` | Every script of earlier bugs but m3, 95 of which take 25 s or more. | ad20, ke23, wa2 and gr9 showed, which are known. g9 took 0.15 ms against 0.07 for a wait. t6 passes, given four shards. |
 | `88f6aec4` | 32 nodes on eight cores, twice: with stutters, pauses and hangs, and with kills, partitions and bad disks. | kept |
 | `88f6aec4` | Twin on 5, 5 and 6 nodes, and on 3 in front of a PostgreSQL. Three runs had kills and pauses. | All 1.27 million reads were right. |
+| the last changes, before they were merged | Twin five times, with pages, and with large writes taken by mirrors. Locks and foreign keys on 4 nodes. | All 1.2 million reads were right. Two inserts got `57014`, as above. |
+| `ebd32294`, with assertions | Twin on 5 nodes, and on 3 in front of a PostgreSQL. Overlapping faults on 5. | kept |
+| `ebd32294`, with assertions | Eleven caches that `8c35c5ac` had stored were read after a kill, an upgrade and writes of NaN. Four unique indexes of 300,000 rows were made beside writers, a split and a kill. | All 1,980 reads agreed with PostgreSQL. No claim was stale, and none of a sample was missing. |
+
+**Two tests failed by races,** among 502 that ran once at a load of 100. A node noted that its witness was refused only after the client had been told, which `fc357dc7` mends. The other was [the test's own](changed-tests.md#the-last-changes).

@@ -58,12 +58,16 @@ CI then grew to 1,175 s: 475 of build, and the rest tests. One run's record of 2
 | `cluster up` took 1.8 s for one node and 0.7 for three. A lone node waits 1.5 s for a cluster that may have lost it, which none has in a new directory. | about 35 s | some 380 tests of two cores |
 | A test's first PostgreSQL is a copy. | about 15 s | 0.08 s, against 0.71 for `initdb` |
 | `Session::execute` is boxed where it is defined. | about 20 s | ten programs compiled it, at 50 s of CPU or more each. It was not timed alone. |
+| The doctests no longer compile the fuzzer, which has none. | about 10 s | They took 196 s of two cores, and that compiler 180 s of CPU. |
 | Fault runs have [no overtime](changed-tests.md#the-last-changes). | 5 s | two runs, 25 s each |
+
+In the next run, which shared its machine, the tests in front of a PostgreSQL booked 3,063 seconds of a core where they had booked 4,461.
 
 | not done | why |
 | --- | --- |
 | Two idle tests on one pair of cores, for 110 s | Of 502 such tests on a machine with a load of 100, two failed by races of their own. |
 | A lane of long tests for the two cores that runs of three leave | In the model it gained nothing. |
+| Leaving `bindgen`, `syn` and the macros unoptimised, for perhaps 25 s | It was seen too late. RocksDB waits for `bindgen`, which took 88 s of a build of 850 on a busy machine, 77 of them to optimise it. |
 | Compiling RocksDB beside the crates that wait for it, for perhaps 80 s | Cargo cannot. It takes a second target directory, and a linker that waits. `target/cargo-timings` has each build's chart. |
 
 ## Wrong guesses
