@@ -79,6 +79,9 @@ At 165,000 a second, a write's p50 and p99 inside its node went from 10.3 and 15
 `bench overload` at scale 0.001 ran once each, without the shorter turn. Hits' p99 in the median second was 7.1 ms before and 5.03 after, against a bar of 5. Neither refused anything, which misses another bar.
 With `--by requests`, and all three changes, both met every bar: goodput was 101% before and 98% after.
 
+`bench crash` at scale 0.002 ran once each too, with all three changes. Both met the same six bars of eight, and **the later did worse on the two that both missed.**
+Resident keys' worst p99 was 7.5 times the usual before and 14.4 after, against a bar of 2. Their hits fell by 2.4 points and 3.7, against 1. One run on this machine cannot tell that from noise, so it should be repeated on a quiet one.
+
 **Asking the voters after 1 ms, not 5, lost.** It cut a hold from 1.6 ms to 0.6, but each question wakes two nodes' threads. The rate fell by about 7%, and four times as many reads were late at 190,000 a second.
 
 ## Where the time goes
