@@ -50,8 +50,8 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 - Reads ([a map](read-cost.md)): [the bucket cache](bucket-cache.md), [cold reads and blocks](blocks.md), [the main number afterwards](main-number.md), [polling](polling.md), [a worker for each core](hit-cost.md), [from socket to socket with 2,048 connections](footprints.md), [peers first, and one parse](socket-to-socket.md), [reading the disk](disk-reads.md), [data ten times the memory](on-disk.md), [shorter rounds](stalls.md), [recycling memory](recycling.md), [stalls for fresh memory](fresh-memory.md)
 - [What the slowest reads wait for](tail.md)
 - Everywhere: [builds that a profile guides](guided-builds.md)
-- Writes ([a map](write-cost.md)): [the beat](write-beat.md) and then [the tick](tick.md) and [its tempo](tempo.md), [closing it sooner](closing.md), [cheaper syncs](log-syncs.md), [loading in bulk](bulk-load.md), [the write buffer](write-buffer.md), [why every replica derives](deriving-once.md), [deriving on bytes](compiled-derivations.md)
-- RocksDB: [pacing compaction](compaction-pace.md), and [whole filters](filters.md)
+- Writes ([a map](write-cost.md)): [the beat](write-beat.md) and then [the tick](tick.md) and [its tempo](tempo.md), [closing it sooner](closing.md), [cheaper syncs](log-syncs.md), [loading in bulk](bulk-load.md), [the write buffer](write-buffer.md), [why every replica derives](deriving-once.md), [deriving on bytes](compiled-derivations.md), [proving keys absent together](absent-keys.md)
+- RocksDB: [pacing compaction](compaction-pace.md), [whole filters](filters.md), and [memory for charts](spare-memory.md)
 
 **Large clusters** ([where the time goes](where-the-time-goes.md), [a generator that can send the target](lean-client.md), [a map](scale.md), [cache nodes](cache-nodes.md), and the [first](first-large-runs.md), [second](second-large-runs.md), [third](tenth-of-the-target.md), [fourth](fourth-large-run.md), [fifth](fifth-large-run.md), [sixth](sixth-large-run.md) and [seventh](seventh-large-run.md) runs)
 

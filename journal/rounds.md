@@ -130,6 +130,23 @@ Reads' p99 is still a second when the write shows, which is the fills' patience.
 Next: time it; hold back compaction while a mirror is in slices, since it took up to two of the five cores in those seconds; then have the mirror prepare its blocks before the commit.
 The check should also run until the write has shown and its outcomes are stored. Its 44 s can end sooner.
 
+## What the mirror's second was
+
+On cores of its own the form with 250,000 rows on five nodes still had 2 bad seconds, at 20,300 requests a second. A profile with call stacks had 2 s of CPU on each node in the 2.6 s after the commit, beside only 3,000 requests a second.
+
+| share of those samples | why | what was done |
+| --- | --- | --- |
+| mirrors, with the pulls that they were served: 38% | Each change took several allocations on either side. A block was rewritten for every shard that had changed its key. Each slice searched all 73 rounds of each shard, for some four changes in each. | A pull is one list. A key's changes from all shards make one rewriting. A slice is a turn's work for *each* shard, so there are a fifth as many. |
+| results' pulls: 24% | The limit of 32,768 changes was for one shard's answer, so five shards gave a node five times what one did. Both sides of the search for named keys began again at each step. | A write's shards share the limit. The search gallops. |
+| compaction: 2% | *Wrong guess:* that it had to be held back. The rest after the commit already does that. | Nothing. |
+
+One more cause was found by reading. Until the write has settled, fills read before it. A mirror keeps only 6 MB of its past, so from a quarter of the way on they undid the write for every key, on the core that the mirror needed.
+**A mirror now takes a write that large only once it has settled.** Nothing has to be saved then, and maintenance has the core first. Its gain by itself was not measured.
+
+With 250,000 rows, settling took 0.23 s and the mirrors 0.25 to 0.41 s more, while other programs left the nodes a third of their usual speed. So preparing blocks before the commit was not built.
+
+CHECKS
+
 ## What is left
 
 - Once, an `UPDATE` of 250,000 rows failed with "a node is overloaded" while it was still reading. The nodes had just been restarted in the middle of another's outcomes. One refused read ends a statement, however long it has run.
