@@ -152,7 +152,7 @@ fn sources_whose_keys_cannot_be_named_are_filled_again_under_their_ids() {
     assert_eq!(read(&replica, 5, &moment(replica.last())), Ok(vec![ints(&[3 * MANY])]));
 }
 
-/// The scan that checks them all at once is given up, comes to the last of them, or runs out of rows.
+/// They are too few for a scan, and are searched for together.
 #[test]
 fn each_duplicate_among_the_many_inserts_of_an_entry_fails() {
     let (mut replica, votes, _) = crowded();
@@ -165,6 +165,28 @@ fn each_duplicate_among_the_many_inserts_of_an_entry_fails() {
         let expected =
             users.map(|user| (!taken.insert(user)).then_some(SqlState::UNIQUE_VIOLATION));
         assert_eq!(Vec::from_iter(results.iter().map(state)), expected);
+    }
+}
+
+/// The scan along them is given up, comes to the last of them, or runs out of rows. The search for the rest may end early.
+#[test]
+fn so_does_each_among_those_that_crowd_a_bucket() {
+    use rand::{Rng, SeedableRng};
+    let ((mut replica, votes, _), rng) = (crowded(), &mut rand::rngs::StdRng::seed_from_u64(1));
+    let mut taken = std::collections::BTreeSet::from_iter((0..MANY).map(|user| (7, user)));
+    for sequence in 1..60 {
+        let reach = 20 * sequence as i64;
+        let users = [-reach..MANY + reach, -reach..20, MANY - 20..MANY + reach];
+        let users = &users[sequence as usize % users.len()];
+        let keys = Vec::from_iter((0..rng.random_range(20..200)).map(|_| {
+            let thread = if rng.random_bool(0.8) { 7 } else { rng.random_range(100..104) };
+            (thread, rng.random_range(users.clone()))
+        }));
+        let writes = keys.iter().map(|&(thread, user)| vec![insert(&votes, &[thread, user, 0])]);
+        let results = replica.request(request(1, sequence, writes.collect()));
+        let expected =
+            keys.iter().map(|it| (!taken.insert(*it)).then_some(SqlState::UNIQUE_VIOLATION));
+        assert!(results.iter().map(state).eq(expected), "{sequence}");
     }
 }
 

@@ -351,3 +351,21 @@ fn an_abridged_pull_only_names_very_many_keys_that_each_changed_little() {
     let ranged = pull(Selection::Hashes { sources: vec![BY_ID], range: 0..=u32::MAX });
     assert_eq!((ranged.changes.len(), ranged.left_out), (ROWS as usize, Vec::new()));
 }
+
+#[test]
+fn the_shards_of_a_write_share_what_an_abridged_pull_may_bring() {
+    for (shards, is_told) in [(1, true), (5, false)] {
+        let (mut scores, mut transaction) = (Scores::new(Shelf::default()), transaction(1));
+        transaction.participants = (1..=shards).map(ShardId).collect();
+        let ops = scores.set_all(0);
+        scores.replica.commit(Command::Prepare(Prepare { transaction, last_try: true, ops }));
+        let at = scores.replica.last();
+        let span = Span { shard: ShardId(1), after: at, through: at, prepares: vec![at] };
+        let hashes = Vec::from_iter((0..ROWS).map(|id| name(BY_ID, id)));
+        let selection = Selection::Named { hashes, sources: Vec::new() };
+        let Pulled { changes, left_out } =
+            scores.replica.reader.abridged_changes(&span, &selection).unwrap();
+        let told = if is_told { ROWS as usize } else { 0 };
+        assert_eq!((changes.len(), left_out.len()), (told, ROWS as usize - told));
+    }
+}
