@@ -34,8 +34,8 @@ const FRAMES_AT_ONCE: u64 = 8;
 /// A large write's past is forgotten once it takes one part in so many of the memory, or these bytes.
 const PAST_SHARE: usize = 32;
 const MOST_PAST_BYTES: usize = 16 << 20;
-/// So a write whose past would not fit is taken only once it has settled, or after this long. Until then fills read
-/// before it, and would have to undo it for every key.
+/// So a write whose past would not fit is taken only once it has settled or a fill wants it, or after this long.
+/// Until then fills read before it, and would have to undo it for every key.
 const SETTLING_PATIENCE: Duration = Duration::from_millis(500);
 
 pub struct Feeder {
@@ -147,18 +147,23 @@ impl Feeder {
         let listed = sweeps.flat_map(|it| &it.roster).map(|it| it.hashes().len());
         let turn = self.mirrors.config.keys_in_a_turn;
         let keys: usize = listed.clone().sum();
-        if keys * BLOCK_BYTES > self.most_past_bytes() && keys > turn {
-            let last = frames.iter().rfind(|it| !it.digest.sweeps_of(self.source.id).is_empty())?;
-            _ = timeout(SETTLING_PATIENCE, self.fetcher.cluster.wait_settled(last.epoch)).await;
+        let (is_large, wanted) = (keys > turn, self.mirrors.wanted.notified());
+        if is_large {
+            change(&self.copy, |it| it.is_in_slices = true).await;
         }
-        let is_large = keys > turn;
+        // Each key's body would be saved, and all of them together are the copy.
+        if is_large && (keys * BLOCK_BYTES).min(self.accounted.bytes) > self.most_past_bytes() {
+            let last = frames.iter().rfind(|it| !it.digest.sweeps_of(self.source.id).is_empty())?;
+            tokio::select! {
+                biased;
+                () = wanted => {}
+                _ = timeout(SETTLING_PATIENCE, self.fetcher.cluster.wait_settled(last.epoch)) => {}
+            }
+        }
         // A slice is a turn's work for each shard, which has to search all the write's rounds for it.
         let slices = listed.fold(1, usize::max).div_ceil(turn) as u64;
         let width = (1_u64 << 32).div_ceil(slices);
         let patience = if is_large { SLICE_PATIENCE } else { PULL_PATIENCE };
-        if is_large {
-            change(&self.copy, |it| it.is_in_slices = true).await;
-        }
         let at_once = if is_large { slices_at_once(&self.fetcher, frames) } else { 1 };
         let mut firsts =
             (u64::from(*hashes.start())..=u64::from(*hashes.end())).step_by(width as usize);

@@ -123,6 +123,8 @@ pub(super) struct Mirrors {
     further_seeds: Arc<Semaphore>,
     /// Told when one has taken a large write, or given that up.
     caught_up: Notify,
+    /// Told when a fill begins to wait for that.
+    wanted: Notify,
     service: Arc<Service>,
     /// It gives up as much of its cache as the mirrors take.
     store: Arc<dyn Store>,
@@ -166,7 +168,7 @@ impl Mirrors {
                 "Blocks of mirrors that were found to be wrong, and thrown away.",
             ),
         };
-        let (held, demand, bytes, is_warm, caught_up) = Default::default();
+        let (held, demand, bytes, is_warm, caught_up, wanted) = Default::default();
         let excerpts = Excerpts::new(config.memory / SPARE_SHARE, config.memory / SURE_SHARE / 2);
         let service = fetcher.service.clone();
         let further_seeds = Arc::new(Semaphore::new(seed::FURTHER_SEEDS));
@@ -179,6 +181,7 @@ impl Mirrors {
             is_warm,
             further_seeds,
             caught_up,
+            wanted,
             service,
             store,
             meters,
@@ -191,6 +194,7 @@ impl Mirrors {
 
     /// Waits while `mirror` [is catching up](Mirror::is_catching_up_with), but not for long.
     pub async fn let_catch_up(&self, mirror: &Mirror, epoch: Epoch) {
+        self.wanted.notify_waiters();
         let caught_up = async {
             while let (told, true) = (self.caught_up.notified(), mirror.is_catching_up_with(epoch))
             {
