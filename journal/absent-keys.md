@@ -43,11 +43,16 @@ Saturating Zipf votes on crowded cores, one program with switches, in turn. Rate
 
 So applying is about a quarter cheaper, and a vote about a tenth. A scan now needs 16 inserts: it seeks in every file, which had only seemed cheap beside single searches.
 
-VOTES
+Against `8c35c5ac`, in turn, with 2,100 connections, data in memory and no guiding profile. The nodes had their own cores, on a busy machine. Answers were not checked. In thousands of votes a second:
+
+| | this build | `8c35c5ac` | ratio |
+| --- | --- | --- | --- |
+| before this change | 39.8, 27.6, 29.7 | 35.4, 29.0, 24.1 | 1.13, 0.95, 1.23 |
+| after it, in another hour | 43.3, 42.9, 33.3 | 28.8, 23.9, 27.0 | 1.50, 1.79, 1.23 |
 
 ## What stands in the way
 
-**The aim of 1.5 times is missed.** Half of a vote is on the workers: a third of that in the kernel, for the client's socket, and the rest spread over the session with no function above 2%.
+**The aim of 1.5 times is not shown.** The last medians differ by 1.59, but the first row and a tenth more come to only about 1.25, so much of that is probably noise. Half of a vote is on the workers: a third of that in the kernel, for the client's socket, and the rest spread over the session with no function above 2%.
 To reach the aim by applying alone, applying would have to cost next to nothing.
 
 In the main job the next largest costs are these. Neither was changed.

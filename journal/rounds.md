@@ -145,7 +145,18 @@ One more cause was found by reading. Until the write has settled, fills read bef
 
 With 250,000 rows, settling took 0.23 s and the mirrors 0.25 to 0.41 s more, while other programs left the nodes a third of their usual speed. So preparing blocks before the commit was not built.
 
-CHECKS
+The whole check, on cores of its own in a busy machine, with no guiding profile. The limit is one bad second.
+
+| bad seconds (requests a second) | three nodes | five nodes |
+| --- | --- | --- |
+| 250,000 rows, before the mirror waited; data on a shared disk | **4** (25,000) | 1 (39,300), **3** (35,600) |
+| 250,000 rows; data in memory | 0 (17,900), 1 (31,100) | 1 (13,200), 1 (36,600) |
+| 50,000 rows; data in memory | 0 (32,900) | 0 (47,000); on disk 1 (24,600) |
+
+In the runs with 4, 3 and 0, the write had not shown when the check ended. So **those bad seconds came during the rounds, and nothing here mends them.** In one, all stood still for a second with idle cores, probably for the disk. In the other the cores were full.
+A rest heeds only the queue of the writer's own node. [A patch](far-rests.patch) has it heed every node's, and has not been measured.
+
+**The waiting had a bug,** which two tests caught: a fill at the write's own epoch did not wait for a mirror that had yet to begin, and pulled its keys. It now waits, and has the mirror begin. The table is from before that fix.
 
 ## What is left
 

@@ -31,7 +31,7 @@ Three one-core nodes at scale 0.003, on crowded cores. One program with a switch
 
 The machine's noise is larger than either difference in time, so trust the counts. The run without also had seven more files in level 0 at 24 MiB.
 
-ONDISK
+Against `8c35c5ac`, `--on-disk --saturate` at that scale served **90,200 reads a second where that served 62,100,** with no wrong answer. It is one pair of runs of 8 s, on cores of their own, with no guiding profile. Most of that gain is from earlier changes.
 
 ## What is left
 

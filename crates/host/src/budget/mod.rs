@@ -236,11 +236,6 @@ impl Host {
         self.0.budget.ledger.lock().far = longest.filter(|_| !self.has_bug(Bug::FarQueuesUnheard));
     }
 
-    /// What was [last heard](Self::hear_queueing), or this node's own queueing if that is longer.
-    pub fn longest_queueing(&self) -> Option<Duration> {
-        self.traffic().queueing.max(self.0.budget.ledger.lock().far)
-    }
-
     fn steered(&self, chore: Chore) -> (parking_lot::MutexGuard<'_, Ledger>, Instant) {
         let traffic = self.traffic();
         let mut ledger = self.0.budget.ledger.lock();

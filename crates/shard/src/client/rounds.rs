@@ -25,7 +25,7 @@ const WIDEST: usize = 64;
 /// With nobody to go between them, rounds that are read from the disk are so many times larger.
 const IDLE_FACTOR: usize = 4;
 
-/// A rest goes on while some node's requests wait this long for a worker, on average.
+/// A rest goes on while requests wait this long for a worker, on average.
 const QUEUEING: Duration = Duration::from_millis(1);
 /// But for no more than so many times as long as its step took.
 const LONGEST_REST: u32 = 5;
@@ -48,7 +48,7 @@ fn has_others(host: &Host) -> bool {
 }
 
 /// Leaves the replicas alone after one step of a large write. Beside other clients the write has at most half of the
-/// time, so that no follower falls behind, and less until every node has worked off their requests. It holds locks, so
+/// time, so that no follower falls behind, and less until this node has worked off their requests. It holds locks, so
 /// it does not go by the node's budget, which one slow node of many can keep at its least.
 #[derive(Clone, Copy)]
 pub(crate) struct Rest {
@@ -84,7 +84,7 @@ impl Rest {
     /// When to ask again, unless it is over.
     pub fn lasts_until(self, host: &Host) -> Option<Instant> {
         let now = Instant::now();
-        let is_queueing = || host.longest_queueing().is_some_and(|it| it > QUEUEING);
+        let is_queueing = || host.traffic().queueing.is_some_and(|it| it > QUEUEING);
         match () {
             () if now < self.least => Some(self.least),
             () if now < self.most && is_queueing() => Some(self.most.min(now + LOOK_AGAIN)),
