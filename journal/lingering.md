@@ -46,4 +46,6 @@ With [the changes to warming](foresight.md#warming) too, one run of all six reco
 
 In one run of Django's and SQLAlchemy's pages, every relayed result was held for over 20 s, and PostgreSQL used two to six times its straight CPU. In another script results were held while hits waited, as only a node without a lease does.
 *Reasoned:* a thread that has given way is still ready to run, so the kernel counts the client's turn as waiting, and only the busy node has that. It would then be [found slow](one-judge.md), and stand aside for up to 30 s.
-So the time that a lingering thread lends is now left out of the shortage (`host/src/shortage.rs`). Neither that cause nor the cure was confirmed by a run: watch `tributary_late` beside such pages, on quiet cores.
+So the time that a lingering thread lends is now left out of the shortage (`host/src/shortage.rs`).
+
+Before that change, one more run lost the lease with lingering, and one with `--no-polling` did not. SQLAlchemy's pages took up to 18 ms against 3.7. **The cure itself has not been run:** watch `tributary_lease_held` beside such pages, on quiet cores.
