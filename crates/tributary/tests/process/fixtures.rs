@@ -76,9 +76,9 @@ impl Fixture {
         if self.postgres.is_some() {
             let peer = self.cluster.describe(0, "peer");
             let status = succeed(&mut crate::cluster::tributary(&format!("status --peer {peer}")));
-            // Earlier releases followed any table unasked, so an upgrade includes theirs. This one included none.
-            let had_to_ask =
-                self.source.file_name().unwrap().to_string_lossy().starts_with("8c35c5ac");
+            // Earlier releases followed any table unasked, so an upgrade includes theirs. These included none.
+            let name = self.source.file_name().unwrap().to_string_lossy();
+            let had_to_ask = ["8c35c5ac", "format10"].iter().any(|build| name.starts_with(build));
             assert_eq!(status.contains("included: public."), !had_to_ask, "{status}");
         }
         self.cluster.down();
@@ -153,4 +153,7 @@ fixtures!(
     of_8c35c5ac_alone_killed,
     of_8c35c5ac_following_stopped,
     of_8c35c5ac_following_killed,
+    format10_stopped,
+    format10_killed,
+    format10_following_killed,
 );
