@@ -320,3 +320,7 @@ The thousand nodes ran as before, with their generators beside them, for 25, 30 
 | node7 | 66,060 | 1,274 | 3,832 | 54.4 | 6.97 | 11.2 | 422 | 0 |
 | node22 | 57,672 | 1,467 | 3,214 | 37 | 7.54 | 44.2 | 350 | 0 |
 | node32 | 55,575 | 1,491 | 2,894 | 37.3 | 8.27 | 33 | 301 | 0 |
+
+## A thousand nodes once more
+
+**The question, written before the run:** with the sequencer's applier put first, a lane for large frames, and [less churn](churn.md), what do the same thousand nodes take?
