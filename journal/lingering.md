@@ -48,4 +48,5 @@ In one run of Django's and SQLAlchemy's pages, every relayed result was held for
 *Reasoned:* a thread that has given way is still ready to run, so the kernel counts the client's turn as waiting, and only the busy node has that. It would then be [found slow](one-judge.md), and stand aside for up to 30 s.
 So the time that a lingering thread lends is now left out of the shortage (`host/src/shortage.rs`).
 
-Before that change, one more run lost the lease with lingering, and one with `--no-polling` did not. SQLAlchemy's pages took up to 18 ms against 3.7. **The cure itself has not been run:** watch `tributary_lease_held` beside such pages, on quiet cores.
+Before that change, one more run lost the lease with lingering, and one with `--no-polling` did not. SQLAlchemy's pages took up to 18 ms against 3.7. With it, `f1090a84` took 2.9 and 3.3 ms in two passes, against 1.8 and 1.7 straight, beside compilers on other cores. So the collapse did not come back, though the lease was not watched.
+Those pages still cost PostgreSQL 13 and 41% more than straight, so the saving above does not hold for every driver of the same pages.

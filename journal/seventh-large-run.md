@@ -324,3 +324,104 @@ The thousand nodes ran as before, with their generators beside them, for 25, 30 
 ## A thousand nodes once more
 
 **The question, written before the run:** with the sequencer's applier put first, a lane for large frames, and [less churn](churn.md), what do the same thousand nodes take?
+
+**They took 13,000 to 26,000 writes a second, against the aim of 60,000, and up to 199,000 reads. Writes were visible in 4 to 6 s.** No answer was wrong or stale in 13 million reads.
+The build was `f1090a84`, with no profile, in one run on other machines. Those lost 3 to 6% of their time to other tenants, where the last lost 12 to 17%, **so the gain cannot be credited to the changes.**
+
+The sequencer is no longer the limit: sequencing took 68 ms, and settling 182. Nodes changed state about 1,000 times, most of them by joining. They were still set aside 2,526 times.
+
+**What stands in the way is CPU, with 25 processes on seven cores.** The median machine was 10 to 14% idle, and a call to a shard took 253 ms. Writes waited for up to 44 s in the generators' queues.
+Next, give each node a core, or cut what an idle node spends on each epoch.
+
+### Against the limit
+
+|  | 130,000 offered | 260,000 offered | 260,000 offered |
+| --- | --- | --- | --- |
+| reads a second | 83,118 | 199,462 | 185,520 |
+| **the limit:** every core at the floor's rate | 19,264,000 | 19,264,000 | 19,264,000 |
+| µs of CPU for a read, less polling, on the median machine | 1,618 | 782 | 969 |
+| a count on the median machine: p50, ms | 3,473 | 28.2 | 51.2 |
+| the slowest query there: p50 | 4,325 | 117 | 213 |
+| the slowest query there: p99 | 14,418 | 4,129 | 2,228 |
+| the slowest query's p99 over all clients | 15,466 | 23,069 | 40,894 |
+| **the limit:** a bare round trip's p99 | 228 | 88.6 | 49 |
+| writes a second | 18,438 | 12,866 | 26,034 |
+| a write on the median machine: p50, ms | 5,898 | 16,253 | 35,652 |
+| a write there: p99 | 12,845 | 25,690 | 44,040 |
+| a write's p99 over all clients | 15,204 | 35,652 | 52,429 |
+| until it is visible: p99 | 4,325 | 5,767 | 5,767 |
+| **the limit:** two syncs and four round trips | 23.2 | 15.6 | 15.9 |
+| the busiest generator, % of its cores | 5.27 | 7.74 | 7.31 |
+
+### Phases
+
+|  | half the machines | 90% | the last | which was |
+| --- | --- | --- | --- | --- |
+| loading, s | 22.3 | 23.1 | 25.1 | node20 |
+| mirrors filled, s from the first traffic | 12.1 | 26.1 | 64.2 | node0 |
+| the slowest query's p99 in step 1, ms | 14,418 | 18,350 | 24,642 | node36 |
+| the slowest query's p99 in step 2, ms | 4,129 | 17,826 | 41,943 | node0 |
+| the slowest query's p99 in step 3, ms | 2,228 | 11,534 | 44,040 | node0 |
+
+### What the servers' cores did, on the median machine
+
+|  | 130,000 offered | 260,000 offered | 260,000 offered |
+| --- | --- | --- | --- |
+| computing | 2.73 | 3.07 | 3.39 |
+| in the kernel, which includes sending | 2.87 | 2.34 | 2.4 |
+| of those two, only polling | 0 | 0 | 0 |
+| idle | 0.848 | 0.984 | 0.733 |
+| waiting for the disk | 0.0039 | 0.00435 | 0.00281 |
+| taken by other tenants | 0.39 | 0.28 | 0.239 |
+| MB sent to peers each second | 44.3 | 24.9 | 34.7 |
+| MB of memory | 11,206 | 12,392 | 13,538 |
+
+### What was waited for, in step 3
+
+|  | a second, in all | mean on the median machine, ms | p99 there, at most | the worst machine's mean |
+| --- | --- | --- | --- | --- |
+| `apply_queue_seconds` | 4,662 | 40.8 | 524 | 965 |
+| `freshness_seconds` | 298 | 249 | 524 | 292 |
+| `held_read_seconds` | 11,350 | 30.9 | 262 | 69.6 |
+| `leaseless_wait_seconds` | 12,352 | 63 | 524 | 294 |
+| `peer_call_seconds{type="epoch.ask"}` | 1,449 | 16.3 | 65.5 | 74.3 |
+| `peer_call_seconds{type="epoch.canvass"}` | 1,859 | 17 | 65.5 | 45.4 |
+| `peer_call_seconds{type="epoch.extend"}` | 5,942 | 4.41 | 32.8 | 36 |
+| `peer_call_seconds{type="epoch.fetch_frames"}` | 51.9 | 225 | 1,049 | 667 |
+| `peer_call_seconds{type="epoch.hello"}` | 0.914 | 311 | 1,049 | 311 |
+| `peer_call_seconds{type="epoch.plea"}` | 11,100 | 81.3 | 131 | 88.8 |
+| `peer_call_seconds{type="epoch.read_clock"}` | 1,975 | 3.57 | 16.4 | 36.2 |
+| `peer_call_seconds{type="epoch.settled"}` | 6,039 | 3.49 | 16.4 | 32.5 |
+| `peer_call_seconds{type="epoch.time"}` | 40 | 4.15 | 16.4 | 135 |
+| `peer_call_seconds{type="epoch.verified"}` | 6.09 | 23.2 | 131 | 118 |
+| `peer_call_seconds{type="host.knock"}` | 2.82 | 39 | 65.5 | 194 |
+| `peer_call_seconds{type="replica.echo"}` | 20.1 | 119 | 524 | 341 |
+| `peer_call_seconds{type="replica.time_echo"}` | 0.039 | 418 | 524 | 418 |
+| `peer_call_seconds{type="seed.share"}` | 1.39 | 405 | 1,049 | 405 |
+| `peer_call_seconds{type="seed.survey"}` | 899 | 85.9 | 524 | 171 |
+| `peer_call_seconds{type="shard.gather"}` | 0.134 | 166 | 262 | 166 |
+| `peer_call_seconds{type="shard.ping"}` | 1,573 | 102 | 524 | 148 |
+| `peer_call_seconds{type="shard.read"}` | 39,677 | 170 | 1,049 | 241 |
+| `peer_call_seconds{type="shard.submit"}` | 52,431 | 253 | 2,097 | 336 |
+| `peer_call_seconds{type="shard.submit.relayed"}` | 1,186 | 585 | 2,097 | 660 |
+| `peer_call_seconds{type="view.read"}` | 14,358 | 129 | 524 | 169 |
+| `peer_call_seconds{type="view.which_are_resident"}` | 2,253 | 131 | 524 | 242 |
+| `peer_queue_seconds` | 31,548 | 23.8 | 131 | 56.8 |
+| `raft_sync_seconds` | 2,560 | 1.84 | 16.4 | 9.23 |
+| `request_queue_seconds` | 26,461 | 37.6 | 262 | 64.2 |
+| `statement_seconds{kind="cached_read"}` | 56,593 | 279 | 2,097 | 570 |
+| `statement_seconds{kind="write"}` | 29,128 | 1,388 | 8,389 | 1,851 |
+| `view_delay_seconds` | 14,101 | 63.9 | 524 | 194 |
+| `voter_question_seconds` | 3,811 | 11.8 | 65.5 | 42.5 |
+| `write_leg_seconds{leg="sequencing"}` | 298 | 68 | 262 | 113 |
+| `write_leg_seconds{leg="settling"}` | 298 | 182 | 262 | 192 |
+
+### Why the last were last, in step 3
+
+|  | read p99, ms | reads a second | µs for each | % of its time taken by other tenants | % idle or polling | workers waiting for a core | showing an epoch, ms | leases ended |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| the median | 2,228 | 4,814 | 969 | 3.41 | 10.5 | 79.5 | 63.9 | 0 |
+| node0 | 44,040 | 3,623 | 1,280 | 18.1 | 7.39 | 63.9 | 122 | 0 |
+| node33 | 24,117 | 2,514 | 1,601 | 36.7 | 5.77 | 68.4 | 194 | 0 |
+| node22 | 17,302 | 5,691 | 822 | 13.1 | 6.85 | 37.4 | 111 | 0 |
+| node27 | 17,302 | 4,605 | 1,079 | 4.65 | 6.35 | 34.5 | 128 | 0 |
