@@ -1284,3 +1284,30 @@ between the last that anyone was told of and the last that was sent. With `mirro
 | `ebd32294`, with assertions | Eleven caches that `8c35c5ac` had stored were read after a kill, an upgrade and writes of NaN. Four unique indexes of 300,000 rows were made beside writers, a split and a kill. | All 1,980 reads agreed with PostgreSQL. No claim was stale, and none of a sample was missing. |
 
 **Two tests failed by races,** among 502 that ran once at a load of 100. A node noted that its witness was refused only after the client had been told, which `fc357dc7` mends. The other was [the test's own](changed-tests.md#the-last-changes).
+
+### The last build
+
+`f1090a84`, a release build without a profile. The load was 70 to 150, and a run had four to eight cores. **No write was lost, and no answer was wrong. Two of the thirteen runs under faults were flagged.**
+
+| runs | outcome |
+| --- | --- |
+| Overlapping faults on 3, 5 and 32 nodes, and stutters on 32 | kept |
+| The same on 8 nodes, on seven cores that compilers shared | **E3 and E7.** Two large inserts got `57014`. With every node up, the check's update of 200 rows kept passing 2 s, so it saw no recovery in 75 s. |
+| That seed again, on eight cores of its own | Kept, with recoveries of 24 and 17 s. On shared cores `1ebdde83` took 60 s. So starvation is likely, as before. |
+| The history check on 5 thrifty nodes with every trap, and on 17 with relays | kept |
+| The same with `--follow --kept --joins` | **Errors.** In a storm, four reads on one node got `40003`. |
+| In front of a PostgreSQL, 3 and 5 nodes under ten faults each | kept |
+| Twin on 5 nodes and in front of a PostgreSQL, both under faults, and on 4 without | All 872,000 reads were right. |
+| The upgrade with NaN, and the unique indexes | as above |
+| 398 scripts of earlier bugs, which is all but m3 and s3 | 393 passed. ad20, ke23, wa2 and gr9 showed, which are known. g9 found no wait to skip. |
+| `kept_results_and_a_kill`, four times | Kept. Its 200 hits came after 0.3 to 12 s, of the 40 allowed. On an earlier build one took 25 s. |
+| One client's relayed transactions for 40 s, on three cores with the nodes | `ebd32294` stood aside as slow, and lacked its lease in 61 of 80 looks. This build had it in all 160. |
+| `tributary demo`, for 40 s | It served, and removed its data. |
+
+**The reads that got `40003`** were answered after 1.8 s, about when their node counted as cut off. By reading, a read has no witness while its node has a lease and results do not wait, so it passes for a write.
+If the lease has ended when its reply comes, [nothing confirms it](bugs/fo22-a-cut-off-node-wrote-to-a-former-primary.md), and the session ends. That errs on the safe side, and E3 allows the code. It was not provoked again, and is a known issue.
+Calling a witness for every read would close it, at a cost to PostgreSQL in good health.
+
+**Not checked:** the build with a profile, `scripts/demo`'s own build, a rolling upgrade, and clocks that run at different rates.
+
+**Next.** Give a starved statement `40001`, by timing its turns in CPU only while the node is short of cores. Demand a kept hit after each fault, once cheap reads can be made to be served.
