@@ -328,7 +328,7 @@ The thousand nodes ran as before, with their generators beside them, for 25, 30 
 **They took 13,000 to 26,000 writes a second, against the aim of 60,000, and up to 199,000 reads. Writes were visible in 4 to 6 s.** No answer was wrong or stale in 13 million reads.
 The build was `f1090a84`, with no profile, in one run on other machines. Those lost 3 to 6% of their time to other tenants, where the last lost 12 to 17%, **so the gain cannot be credited to the changes.**
 
-The sequencer is no longer the limit: sequencing took 68 ms, and settling 182. Nodes changed state about 1,000 times, most of them by joining. They were still set aside 2,526 times.
+The sequencer is no longer the limit: sequencing took 68 ms, and settling 182. Nodes were called down 77 times, where it was 985, but still set aside 2,526 times.
 
 **What stands in the way is CPU, with 25 processes on seven cores.** The median machine was 10 to 14% idle, and a call to a shard took 253 ms. Writes waited for up to 44 s in the generators' queues.
 Next, give each node a core, or cut what an idle node spends on each epoch.
