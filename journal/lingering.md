@@ -42,6 +42,14 @@ With [the changes to warming](foresight.md#warming) too, one run of all six reco
 | the wait, over straight | 0.22 | 0.27 | 0.37 | 0.18 | 1.15 | 1.28 |
 | following's share of a core | 17% | 16% | 34% | 23% | 30% | 8% |
 
+The release build, `e71f4a25`, ran once in the same way, beside other clusters on other cores. It had no wrong answer either:
+
+| | Lobsters | Gitea | Prisma | Spirit | Redmine | SQLAlchemy |
+| --- | --- | --- | --- | --- | --- | --- |
+| PostgreSQL's CPU saved, without following | 100% | 97% | 87% | 89% | 63% | −2% |
+| the wait, over straight | 0.19 | 0.26 | 0.53 | 0.18 | 0.86 | 1.34 |
+| following's share of a core | 12% | 16% | 35% | 26% | 29% | 10% |
+
 ## A node that seemed short of cores
 
 In one run of Django's and SQLAlchemy's pages, every relayed result was held for over 20 s, and PostgreSQL used two to six times its straight CPU. In another script results were held while hits waited, as only a node without a lease does.

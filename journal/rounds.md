@@ -158,6 +158,15 @@ A rest heeds only the queue of the writer's own node. [A patch](far-rests.patch)
 
 **The waiting had a bug,** which two tests caught: a fill at the write's own epoch did not wait for a mirror that had yet to begin, and pulled its keys. It now waits, and has the mirror begin. The table is from before that fix.
 
+**The release build still misses the limit with its data on a disk.** `e71f4a25` ran with its profile. Three clusters shared the disk, each on cores of its own, beside a replay of applications.
+
+| bad seconds | three nodes | five nodes |
+| --- | --- | --- |
+| 250,000 rows | **3**, 1 | **2**, 1, **6** |
+| 50,000 rows | 0 | **4** |
+
+Reads never fell under 72% of their rate in a second. The runs with 6 and 4 overlapped, so the shared disk is a likely cause and not a proven one. The checks of `COPY` and of a slow node passed.
+
 ## What is left
 
 - Once, an `UPDATE` of 250,000 rows failed with "a node is overloaded" while it was still reading. The nodes had just been restarted in the middle of another's outcomes. One refused read ends a statement, however long it has run.
