@@ -192,3 +192,16 @@ The two failed runs ended with `cannot connect: no answer for 5s`, as [one did b
 It now connects first. *That cause is reasoned, and was not reproduced.*
 
 [A trace of the slowest reads](tail.md) points the same way.
+
+## The release build
+
+**The comparison says nothing of speed, since other tenants took the machine.** The method was the last section's, for the two builds alone. No answer was wrong or stale.
+
+| in order | `8c35c5ac` | `89650a49` | `8c35c5ac` | `89650a49` | `8c35c5ac` | `89650a49` |
+| --- | --- | --- | --- | --- | --- | --- |
+| reads/s for each core | 24,364 | 0 | 12,900 | 18,768 | 0 | 17,557 |
+| read p99, ms | 4.28 | 9,150 | 1.99 | 0.92 | 4,174 | 0.72 |
+| peak, MiB | 1,902 | 1,600 | 1,841 | 1,732 | 1,842 | 1,644 |
+| waited for the host, s | 0.4 | 311 | 49 | 49 | 286 | 31 |
+
+A zero is a run in which no rate met the limit. The new build had no quiet run, so the published number stays that of `1ebdde83`, and the later changes are untimed by this measure.
